@@ -11,13 +11,13 @@ using enum CompactionPlan::Kind;
 Compaction::Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is_indexed)
     : plan_(plan),
       is_indexed_(is_indexed),
-      builds_prefix_(is_indexed && plan.kind == kMerge &&
+      may_build_prefix_(is_indexed && plan.kind == kMerge &&
                      IsKeyPrefixDue(CountPendingPieces(tiers.subspan(plan.first_index - 1)),
                                     CountStoredLinks(tiers))),
       end_index_(plan.end_index) {
   for (const Tier& tier : tiers.first(plan.first_index)) {
     // A copy would keep a replaced segment in memory, and prevent relabelling in place.
-    inputs_.push_back(builds_prefix_ ? tier.CopyWithoutLiveLinks()
+    inputs_.push_back(may_build_prefix_ ? tier.CopyWithoutLiveLinks()
                                      : Tier(GetIdentitySplice(), Segment()));
   }
   for (size_t index = plan.first_index; index < plan.end_index; ++index) {
@@ -57,7 +57,8 @@ void Compaction::BuildResult() {
   }
   if (!is_indexed_) return;
   std::ranges::for_each(outputs_, &Tier::BuildSearchIndexes);
-  if (builds_prefix_) {
+  if (may_build_prefix_ && IsKeyPrefixDue(EstimateLargeFragmentSteps(outputs_.front().splice()),
+                                          CountStoredLinks(inputs_))) {
     outputs_.front().SetKeyPrefix(std::make_shared<const KeyPrefix>(inputs_, plan_.first_index));
   }
 }

@@ -36,7 +36,7 @@ class Compaction {
 
   const CompactionPlan plan_;
   const bool is_indexed_;
-  const bool builds_prefix_;
+  const bool may_build_prefix_;
   size_t end_index_;
   std::vector<Tier> inputs_;  // From the bottom tier on.
   std::vector<Tier> outputs_;

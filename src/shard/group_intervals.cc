@@ -16,10 +16,12 @@ constexpr uint64_t kNsPerTestedInterval = 100;
 
 constexpr uint32_t kRemoved = UINT32_MAX;
 constexpr int kFirstRemovalRound = 4;
+// With more intervals, large groups are interleaved, and removing some does not repay the tests.
+constexpr size_t kMaxTestedIntervalsPerFragment = 16;
 constexpr size_t kMaxTestedBucketCount = 4;
 constexpr size_t kMaxTestedEntryCount = 128;
 constexpr size_t kIntervalsPerTask = 1 << 15;
-constexpr size_t kTestedIntervalsPerTask = 2048;
+constexpr size_t kTestedIntervalsPerTask = 1024;
 constexpr size_t kIntervalPrefetchDistance = 8;
 
 }  // namespace
@@ -106,7 +108,10 @@ std::span<const GroupRange> GroupIntervals::GetSearchedRanges(const RoundGroups&
     return groups.states[root] == kIsolated ? kRemoved : root;
   });
   // The first rounds change many small groups. The later ones search the groups that gain.
-  if (round_number_ >= kFirstRemovalRound && !std::exchange(has_removed_intervals_, true)) {
+  const size_t max_tested_count =
+      std::max(kMaxTestedIntervalsPerFragment * groups.roots.size(), 4 * kTestedIntervalsPerTask);
+  if (round_number_ >= kFirstRemovalRound && intervals_.size() <= max_tested_count &&
+      !std::exchange(has_removed_intervals_, true)) {
     budget.AddCost(kNsPerTestedInterval * intervals_.size());
     if (!budget.IsExceeded()) RemoveIntervalsWithoutCrossingLinks(groups);
   }

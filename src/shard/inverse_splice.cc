@@ -7,7 +7,9 @@ namespace {
 
 using Step = StepFunction::Step;
 
-constexpr size_t kStepsPerTask = 8192;
+// The work of a step equals that of this many pieces, most of which are skipped by their zones.
+constexpr size_t kWorkPerStep = 32;
+constexpr size_t kWorkPerTask = 1 << 17;
 
 uint32_t GetFirstTarget(const Splice& splice, size_t piece_index) {
   const auto [start, offset] = splice.offsets().steps()[piece_index];
@@ -55,38 +57,70 @@ class InverseSplice::Mapping {
           std::span<const uint32_t> sizes)
       : inverse_(inverse), fragments_(fragments), steps_(fragments.steps()), sizes_(sizes) {
     FindExtents();
+    FindSmallSteps();
   }
 
-  // Returns, in no order, the steps of the result that start where one of the steps [begin, end)
-  // meets a larger fragment.
+  // Each small step takes consecutive units of work: one per piece, and then kWorkPerStep.
+  size_t GetTotalWork() const { return small_steps_.empty() ? 0 : small_steps_.back().work_end; }
+
+  // Returns, in no order, the steps of the result that start where the pieces of the work units
+  // [begin, end) meet a larger fragment.
   UninitializedVector<Step> FindBoundaries(size_t begin, size_t end) const {
-    std::vector<uint32_t> small_steps(end - begin);
-    size_t count = 0;
-    for (size_t step = begin; step < end; ++step) {
-      small_steps[count] = step;
-      count += steps_[step].value != largest_fragment_;
-    }
-    // The first and the last piece of each.
-    std::vector<uint32_t> end_pieces(2 * count);
-    inverse_.sources_.FindSteps(
-        end_pieces.size(),
-        [&](size_t index) {
-          const size_t step = small_steps[index / 2];
-          return index % 2 == 0 ? steps_[step].start : GetLastArgument(steps_, step);
-        },
-        [&](size_t index, size_t piece) {
-          end_pieces[index] = piece;
-          __builtin_prefetch(&inverse_.pieces_[piece]);
-        });
+    constexpr ptrdiff_t kStepPrefetchDistance = 8;
     UninitializedVector<Step> boundaries;
-    boundaries.reserve(2 * (end - begin));
-    for (size_t index = 0; index < count; ++index) {
-      AddStep(small_steps[index], end_pieces[2 * index], end_pieces[2 * index + 1], boundaries);
+    auto step = std::ranges::upper_bound(small_steps_, begin, {}, &SmallStep::work_end);
+    for (; step != small_steps_.end() && step->GetWorkBegin() < end; ++step) {
+      const SmallStep& later = step[std::min(kStepPrefetchDistance, small_steps_.end() - step - 1)];
+      for (const uint32_t piece : {later.first_piece, later.last_piece}) {
+        __builtin_prefetch(&inverse_.pieces_[piece]);
+        __builtin_prefetch(&inverse_.sources_.steps()[piece]);
+      }
+      const size_t work_begin = step->GetWorkBegin();
+      const size_t first_piece = step->first_piece + std::max(begin, work_begin) - work_begin;
+      const size_t last_piece =
+          std::min<size_t>(step->last_piece, step->first_piece + end - 1 - work_begin);
+      if (first_piece <= last_piece) AddStep(step->index, first_piece, last_piece, boundaries);
     }
     return boundaries;
   }
 
  private:
+  // A step of another fragment than the largest.
+  struct SmallStep {
+    size_t GetWorkBegin() const { return work_end - kWorkPerStep - (last_piece - first_piece + 1); }
+
+    uint32_t index;
+    uint32_t first_piece;
+    uint32_t last_piece;
+    size_t work_end;
+  };
+
+  void FindSmallSteps() {
+    small_steps_.resize(steps_.size());
+    size_t count = 0;
+    for (size_t index = 0; index < steps_.size(); ++index) {
+      small_steps_[count].index = index;
+      count += steps_[index].value != largest_fragment_;
+    }
+    small_steps_.resize(count);
+    IndexRanges(count, kWorkPerTask / kWorkPerStep).VisitRanges([&](size_t, size_t begin, size_t end) {
+      SmallStep* const steps = &small_steps_[begin];
+      inverse_.sources_.FindSteps(
+          2 * (end - begin),
+          [&](size_t index) {
+            const size_t step = steps[index / 2].index;
+            return index % 2 == 0 ? steps_[step].start : GetLastArgument(steps_, step);
+          },
+          [&](size_t index, size_t piece) {
+            (index % 2 == 0 ? steps[index / 2].first_piece : steps[index / 2].last_piece) = piece;
+          });
+    });
+    size_t work = 0;
+    for (SmallStep& step : small_steps_) {
+      step.work_end = work += step.last_piece - step.first_piece + 1 + kWorkPerStep;
+    }
+  }
+
   // A total order of the fragments.
   uint64_t GetSizeKey(uint32_t fragment) const {
     return uint64_t{sizes_[fragment]} << 32 | fragment;
@@ -126,12 +160,17 @@ class InverseSplice::Mapping {
       }
       for (size_t index = begin; index < end; ++index) {
         const Piece& piece = inverse_.pieces_[index];
-        if (!extent.ContainsPosition(piece.previous) || !extent.ContainsPosition(piece.next)) {
+        if (IsInLargerFragment(piece.previous, step) || IsInLargerFragment(piece.next, step)) {
           AddPiece(step, index, boundaries);
         }
       }
     }
     if (last_piece != first_piece) AddPiece(step, last_piece, boundaries);
+  }
+
+  bool IsInLargerFragment(uint32_t position, size_t step) const {
+    return !extents_[step].ContainsPosition(position) &&
+           GetSizeKey(fragments_.GetValue(position)) > GetSizeKey(steps_[step].value);
   }
 
   // Tests both ends of the part of a piece that lies in `step`.
@@ -144,17 +183,13 @@ class InverseSplice::Mapping {
     const Interval extent = extents_[step];
     const uint32_t fragment = steps_[step].value;
     const uint32_t offset = first_source - first_target;
-    const auto is_larger = [&](uint32_t other) { return GetSizeKey(other) > GetSizeKey(fragment); };
-    if (first > first_target ? first == extent.first
-                             : !extent.ContainsPosition(piece.previous) &&
-                                   is_larger(fragments_.GetValue(piece.previous))) {
+    if (first > first_target ? first == extent.first : IsInLargerFragment(piece.previous, step)) {
       boundaries.push_back({first + offset, fragment});
     }
     if (last < piece.last) {
       if (last == extent.last) boundaries.push_back({last + offset + 1, steps_[step + 1].value});
-    } else if (!extent.ContainsPosition(piece.next)) {
-      const uint32_t next_fragment = fragments_.GetValue(piece.next);
-      if (is_larger(next_fragment)) boundaries.push_back({last + offset + 1, next_fragment});
+    } else if (IsInLargerFragment(piece.next, step)) {
+      boundaries.push_back({last + offset + 1, fragments_.GetValue(piece.next)});
     }
   }
 
@@ -165,13 +200,14 @@ class InverseSplice::Mapping {
   // By step: the widest interval around it that contains no larger fragment.
   std::vector<Interval> extents_;
   uint32_t largest_fragment_ = 0;
+  UninitializedVector<SmallStep> small_steps_;
 };
 
 StepFunction InverseSplice::MapFragments(const StepFunction& fragments,
                                          std::span<const uint32_t> sizes) const {
   const Mapping mapping(*this, fragments, sizes);
   UninitializedVector<Step> steps = ConcatenateRanges(
-      fragments.steps().size(), kStepsPerTask,
+      mapping.GetTotalWork(), kWorkPerTask,
       [&](size_t begin, size_t end) { return mapping.FindBoundaries(begin, end); });
   steps.push_back(fragments.steps().front());  // No splice moves position 0.
   RadixSort(steps, [](Step step) { return step.start; });
@@ -191,6 +227,12 @@ double EstimateBoundaryShare(const Splice& splice, const StepFunction& fragments
                       fragments.GetValue(GetFirstTarget(splice, index + 1));
   }
   return static_cast<double>(boundary_count) / sample_count;
+}
+
+uint64_t EstimateLargeFragmentSteps(const Splice& splice) {
+  const uint32_t length = splice.offsets().steps().back().start / 4;
+  const StepFunction quarters({{0, 0}, {length, 1}, {2 * length, 2}, {3 * length, 3}});
+  return static_cast<uint64_t>(EstimateBoundaryShare(splice, quarters) * splice.piece_count());
 }
 
 }  // namespace spantree

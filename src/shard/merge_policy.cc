@@ -18,8 +18,8 @@ constexpr uint64_t kBaseRatio = 8;
 constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 // A rebuild is overdue at this multiple of any of its thresholds.
 constexpr uint64_t kOverdueFactor = 3;
-// Mapping fragments through a smaller splice costs at most as much as a scan of a KeyPrefix.
-constexpr uint64_t kMaxLinksPerPrefixPiece = 64;
+// Fewer steps cost a search less than a scan of a KeyPrefix.
+constexpr uint64_t kMaxLinksPerPrefixStep = 512;
 // Relabelling is overdue beyond both of these limits.
 constexpr uint64_t kMinLinksPerOverduePiece = 4;
 constexpr uint64_t kMaxPendingSpliceCount = 3;
@@ -145,8 +145,8 @@ bool IsRelabellingOverdue(std::span<const Tier> tiers) {
          kMinLinksPerOverduePiece * CountPendingPieces(tiers) > CountStoredLinks(tiers);
 }
 
-bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count) {
-  return piece_count > 0 && kMaxLinksPerPrefixPiece * piece_count >= store_link_count;
+bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count) {
+  return kMaxLinksPerPrefixStep * step_count > store_link_count;
 }
 
 std::optional<CompactionPlan> SelectBaseCompaction(std::span<const Tier> tiers,

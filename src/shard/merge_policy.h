@@ -47,8 +47,8 @@ uint64_t CountPendingPieces(std::span<const Tier> tiers);
 // Whether the pending splices take too much memory, because no job has applied them.
 bool IsRelabellingOverdue(std::span<const Tier> tiers);
 
-// Whether a tier whose splice has `piece_count` pieces gets a KeyPrefix.
-bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count);
+// Whether a tier gets a KeyPrefix, if its splice adds `step_count` steps to large fragments.
+bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count);
 
 // What decides, besides the sizes of the tiers, which job runs.
 struct CompactionConditions {

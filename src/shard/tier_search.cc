@@ -14,8 +14,8 @@ constexpr uint64_t kNsPerLookup = 20;
 
 // A group with fewer positions than this many blocks covers too few to gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
-constexpr size_t kRangesPerTask = 2048;
-constexpr size_t kMixedPartsPerTask = 256;
+constexpr size_t kRangesPerTask = 1024;
+constexpr size_t kMixedPartsPerTask = 64;
 constexpr size_t kMixedBlocksPerTask = 8;
 constexpr size_t kRangePrefetchDistance = 8;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
@@ -324,9 +324,9 @@ void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t
   for (size_t begin = 0; begin < ranges.size(); begin += task_size) {
     tasks.emplace_back(&ranges[begin], std::min(task_size, ranges.size() - begin));
   }
+  const size_t work = ranges.size() + large_ranges.size() * (kRangesPerTask / kMixedPartsPerTask);
   const size_t thread_count =
-      std::min(IndexRanges(ranges.size() + large_ranges.size(), kRangesPerTask).size(),
-               GetComputeThreadCount());
+      std::min(IndexRanges(work, kRangesPerTask).size(), GetComputeThreadCount());
   RunInParallel(tasks.size(), thread_count, [&](size_t task) {
     Worker worker(*this, groups, best_ranks, budget);
     if (is_large(tasks[task].front())) {
