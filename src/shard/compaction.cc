@@ -55,8 +55,10 @@ void Compaction::BuildResult() {
     if (plan_.kind == kMerge) outputs_.push_back(MergeTiers(inputs));
     if (ApplyLaterSplices()) return;
   }
-  if (!is_indexed_) return;
-  std::ranges::for_each(outputs_, &Tier::BuildSearchIndexes);
+  for (Tier& tier : outputs_) {
+    if (!is_indexed_) return;
+    tier.BuildSearchIndexes();
+  }
   if (may_build_prefix_ && IsKeyPrefixDue(EstimateLargeFragmentSteps(outputs_.front().splice()),
                                           CountStoredLinks(inputs_))) {
     outputs_.front().SetKeyPrefix(std::make_shared<const KeyPrefix>(inputs_, plan_.first_index));

@@ -2,6 +2,8 @@
 // plan. The store *pins* those: they keep their order and their links until the job finishes.
 #pragma once
 
+#include <atomic>
+
 #include "shard/merge_policy.h"
 #include "shard/splice_queue.h"
 
@@ -20,6 +22,9 @@ class Compaction {
 
   // Call it before the store relabels its `tiers`, so that the result reaches the same coordinates.
   void RecordRelabelling(std::span<const Tier> tiers);
+  // Makes a BuildResult that is queued or running omit the remaining indexes, which take most of its
+  // time.
+  void CancelIndexing() { is_indexed_ = false; }
   void BuildResult();
   // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it
   // has copied from them, and inserts its parts above them.
@@ -35,7 +40,7 @@ class Compaction {
   bool ApplyLaterSplices();
 
   const CompactionPlan plan_;
-  const bool is_indexed_;
+  std::atomic<bool> is_indexed_;
   const bool may_build_prefix_;
   size_t end_index_;
   std::vector<Tier> inputs_;  // From the bottom tier on.

@@ -106,7 +106,12 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
   if (splice->piece_count() == 1) return;
   MergeInForeground();
   tiers_.emplace_back(std::move(splice), Segment());
-  if (IsRelabellingOverdue(tiers_)) RelabelInForeground([&] { RelabelTiers(tiers_); });
+  const SpliceBacklog backlog = ClassifySpliceBacklog(tiers_);
+  if (backlog == SpliceBacklog::kNormal) return;
+  if (first_compaction_) first_compaction_->CancelIndexing();
+  if (!first_compaction_ || backlog == SpliceBacklog::kCritical) {
+    RelabelInForeground([&] { RelabelTiers(tiers_); });
+  }
 }
 
 void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) {

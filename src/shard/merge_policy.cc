@@ -20,8 +20,9 @@ constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 constexpr uint64_t kOverdueFactor = 3;
 // Fewer steps cost a search less than a scan of a KeyPrefix.
 constexpr uint64_t kMaxLinksPerPrefixStep = 512;
-// Relabelling is overdue beyond both of these limits.
+// The limits of SpliceBacklog, which apply beyond kMaxPendingSpliceCount splices.
 constexpr uint64_t kMinLinksPerOverduePiece = 4;
+constexpr uint64_t kMinLinksPerCriticalPiece = 3;
 constexpr uint64_t kMaxPendingSpliceCount = 3;
 // A foreground merge may weigh a few times as much as the latest epoch, within these limits.
 constexpr uint64_t kForegroundRatio = 12;
@@ -138,11 +139,15 @@ uint64_t CountPendingPieces(std::span<const Tier> tiers) {
   return piece_count;
 }
 
-bool IsRelabellingOverdue(std::span<const Tier> tiers) {
+SpliceBacklog ClassifySpliceBacklog(std::span<const Tier> tiers) {
   const uint64_t splice_count = std::ranges::count_if(
       tiers, [](const Tier& tier) { return tier.splice().piece_count() > 1; });
-  return splice_count > kMaxPendingSpliceCount &&
-         kMinLinksPerOverduePiece * CountPendingPieces(tiers) > CountStoredLinks(tiers);
+  if (splice_count <= kMaxPendingSpliceCount) return SpliceBacklog::kNormal;
+  const uint64_t piece_count = CountPendingPieces(tiers);
+  const uint64_t link_count = CountStoredLinks(tiers);
+  if (kMinLinksPerCriticalPiece * piece_count > link_count) return SpliceBacklog::kCritical;
+  return kMinLinksPerOverduePiece * piece_count > link_count ? SpliceBacklog::kOverdue
+                                                             : SpliceBacklog::kNormal;
 }
 
 bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count) {

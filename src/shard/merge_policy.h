@@ -44,8 +44,13 @@ std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers,
 // The pieces of all splices above the bottom tier.
 uint64_t CountPendingPieces(std::span<const Tier> tiers);
 
-// Whether the pending splices take too much memory, because no job has applied them.
-bool IsRelabellingOverdue(std::span<const Tier> tiers);
+// How far the pending splices exceed their share of the memory, because no job has applied them.
+enum class SpliceBacklog : uint8_t {
+  kNormal,
+  kOverdue,   // A job that applies them must finish soon. Without one, the foreground applies them.
+  kCritical,  // The foreground applies them.
+};
+SpliceBacklog ClassifySpliceBacklog(std::span<const Tier> tiers);
 
 // Whether a tier gets a KeyPrefix, if its splice adds `step_count` steps to large fragments.
 bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count);

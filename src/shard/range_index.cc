@@ -11,8 +11,8 @@ namespace {
 
 constexpr uint64_t kMinEntriesPerBucket = 12;
 constexpr size_t kMinBlockCount = 16;
-constexpr size_t kMaxBlockCount = 512;
-// A bucket within its block must fit in a uint16_t. From about 200M links, that adds blocks.
+constexpr size_t kMaxBlockCount = 1024;
+// A bucket within its block must fit in a uint16_t. From about 400M links, that adds blocks.
 constexpr int kMaxBucketBitsPerBlock = 16;
 constexpr size_t kSampledKeyCount = 256;
 constexpr size_t kLinksPerTask = 1 << 15;
@@ -63,7 +63,7 @@ RangeIndex::RangeIndex(std::span<const Link> links, std::span<const Label> label
     node_entries_.emplace_back((bucket_count >> (kFanOutBits * level)) * GetCapacity(level),
                                Contents::kArbitrary);
   }
-  min_ranks_ = LargeArray<uint32_t>(size_t{block_count_} * block_count_, Contents::kArbitrary);
+  neighbours_.resize(block_count_);
 
   // Two stable counting sorts, by block and then by bucket, preserve the rank order.
   LargeArray<uint16_t> buckets;
@@ -85,7 +85,7 @@ void RangeIndex::ChooseShifts(size_t link_count, uint32_t max_position) {
   }
   // The matrix takes at most one byte per link.
   const size_t max_block_count =
-      std::clamp(static_cast<size_t>(std::sqrt(link_count) / 2), kMinBlockCount, kMaxBlockCount);
+      std::clamp(static_cast<size_t>(std::sqrt(link_count) / 3), kMinBlockCount, kMaxBlockCount);
   block_shift_ = bucket_shift_;
   while ((max_position >> block_shift_) >= max_block_count &&
          block_shift_ - bucket_shift_ < kMaxBucketBitsPerBlock) {
@@ -133,16 +133,19 @@ std::vector<uint32_t> RangeIndex::PartitionByBlock(std::span<const Label> labels
 void RangeIndex::IndexBlock(uint32_t block, uint32_t offset, std::span<const uint16_t> buckets) {
   const std::vector<Entry> entries(&entries_[offset], &entries_[offset + buckets.size()]);
   std::vector<uint32_t> cursors(size_t{1} << (block_shift_ - bucket_shift_));
-  uint32_t* const min_ranks = &min_ranks_[size_t{block} * block_count_];
-  std::fill_n(min_ranks, block_count_, UINT32_MAX);
+  std::vector<uint8_t> is_neighbour(block_count_);
+  std::vector<Neighbour> neighbours(block_count_);
+  size_t neighbour_count = 0;
   const int bucket_shift = bucket_shift_;
   const int block_shift = block_shift_;
-  // Backward, so that the lowest rank is written last.
-  for (size_t index = entries.size(); index-- > 0;) {
+  for (size_t index = 0; index < entries.size(); ++index) {
     ++cursors[buckets[index]];
-    min_ranks[entries[index].other_position >> block_shift] =
-        entries[index].rank_and_offset >> bucket_shift;
+    const uint32_t other_block = entries[index].other_position >> block_shift;
+    if (is_neighbour[other_block] != 0) continue;
+    is_neighbour[other_block] = 1;
+    neighbours[neighbour_count++] = {other_block, entries[index].rank_and_offset >> bucket_shift};
   }
+  neighbours_[block].assign(neighbours.begin(), neighbours.begin() + neighbour_count);
   uint32_t* const bucket_offsets = &bucket_offsets_[block * cursors.size()];
   std::exclusive_scan(cursors.begin(), cursors.end(), bucket_offsets, offset);
   std::copy_n(bucket_offsets, cursors.size(), cursors.begin());

@@ -8,8 +8,8 @@
 //   higher, than that of all lighter ones. The lightest that leaves any interval around the node is
 //   a record.
 //
-// Every list is in rank order. The positions are also divided into at most 512 *blocks*, and a
-// matrix has the lowest rank between each pair of them.
+// Every list is in rank order. The positions are also divided into at most 1,024 *blocks*, and a
+// sparse matrix has the lowest rank between each pair of them that a link joins.
 //
 // The entries of removed links stay, so the lists and the matrix remain lower bounds.
 #pragma once
@@ -29,6 +29,11 @@ class RangeIndex {
   struct Entry {
     uint32_t rank_and_offset;  // The low bucket_shift() bits are those of the site's position.
     uint32_t other_position;
+  };
+
+  struct Neighbour {
+    uint32_t block;
+    uint32_t min_rank;
   };
 
   // Indexes the `links` whose bit in `is_live` is set, in O(links) on the compute threads. `links`
@@ -55,10 +60,8 @@ class RangeIndex {
     return {&node_entries_[level - 1][node * GetCapacity(level)], GetCapacity(level)};
   }
   static size_t GetLightestCount(int level) { return size_t{1} << (2 * level); }
-  // By block: the lowest rank of a link between it and `block`, or UINT32_MAX.
-  std::span<const uint32_t> GetMinRanks(uint32_t block) const {
-    return {&min_ranks_[size_t{block} * block_count_], block_count_};
-  }
+  // The row of the matrix for `block`, in rank order.
+  std::span<const Neighbour> GetNeighbours(uint32_t block) const { return neighbours_[block]; }
   // Returns a rank, at most the link count, from which no link is lighter than `key`.
   uint32_t FindRankBound(LinkKey key) const;
 
@@ -95,7 +98,7 @@ class RangeIndex {
   LargeArray<Entry> entries_;  // In the order of (bucket, rank).
   LargeArray<uint32_t> bucket_offsets_;
   std::vector<LargeArray<Entry>> node_entries_;  // By level, from 1.
-  LargeArray<uint32_t> min_ranks_;
+  std::vector<std::vector<Neighbour>> neighbours_;  // By block.
   size_t link_count_;
   size_t sample_stride_;
   std::vector<LinkKey> sampled_keys_;  // Of the ranks that are multiples of `sample_stride_`.

@@ -15,7 +15,7 @@ constexpr uint64_t kNsPerLookup = 20;
 // A group with fewer positions than this many blocks covers too few to gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
 constexpr size_t kRangesPerTask = 1024;
-constexpr size_t kMixedPartsPerTask = 64;
+constexpr size_t kMixedPartsPerTask = 24;
 constexpr size_t kMixedBlocksPerTask = 8;
 constexpr size_t kRangePrefetchDistance = 8;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
@@ -53,17 +53,15 @@ class TierSearch::Worker {
   // full of light links to other inner blocks, and the matrix shows that without reading them.
   void SearchLargeGroup(std::span<const Range> intervals) {
     const uint32_t group = intervals.front().group;
-    // By block: 0 if it is of that kind, else UINT32_MAX.
-    std::vector<uint32_t> inner_masks(index_.block_count(), UINT32_MAX);
-    std::vector<uint32_t> outer_masks(index_.block_count(), 0);
+    std::vector<BlockKind> kinds(index_.block_count(), BlockKind::kOuter);
     std::vector<MixedPart> mixed_parts;
     for (const Range& interval : intervals) {
       for (uint32_t block = GetBlock(interval.first); block <= GetBlock(interval.last); ++block) {
         const Range whole = GetBlockRange(block, group);
-        outer_masks[block] = UINT32_MAX;
         if (interval.first <= whole.first && whole.last <= interval.last) {
-          inner_masks[block] = 0;
+          kinds[block] = BlockKind::kInner;
         } else {
+          kinds[block] = BlockKind::kMixed;
           mixed_parts.push_back({std::max(interval.first, whole.first),
                                  std::min(interval.last, whole.last), &interval});
         }
@@ -72,8 +70,8 @@ class TierSearch::Worker {
     // By their lightest links to outer blocks. Unless that link is dead, the first one suffices.
     std::vector<std::pair<uint32_t, uint32_t>> inner_blocks;
     for (uint32_t block = 0; block < index_.block_count(); ++block) {
-      if (inner_masks[block] == 0)
-        inner_blocks.emplace_back(FindMinRank(block, outer_masks), block);
+      if (kinds[block] != BlockKind::kInner) continue;
+      inner_blocks.emplace_back(FindMinRank(block, kinds, BlockKind::kOuter), block);
     }
     std::ranges::sort(inner_blocks);
     for (const auto& [min_rank, block] : inner_blocks) {
@@ -92,7 +90,7 @@ class TierSearch::Worker {
       const uint32_t block = GetBlock(begin->first);
       const auto end = std::ranges::upper_bound(begin, mixed_parts.end(),
                                                 index_.GetLastPosition(block), {}, &MixedPart::first);
-      if (!inner_blocks.empty() && FindMinRank(block, inner_masks) < GetBestRank(group)) {
+      if (!inner_blocks.empty() && FindMinRank(block, kinds, BlockKind::kInner) < GetBestRank(group)) {
         mixed_blocks.emplace_back(begin, end);
       }
       begin = end;
@@ -103,6 +101,8 @@ class TierSearch::Worker {
   }
 
  private:
+  enum class BlockKind : uint8_t { kInner, kMixed, kOuter };
+
   // The positions of `interval` in one mixed block.
   struct MixedPart {
     uint32_t first;
@@ -147,15 +147,14 @@ class TierSearch::Worker {
     return budget_.IsExceeded(cost_ns_);
   }
 
-  // Of the links from `block` to a block whose mask is 0.
-  uint32_t FindMinRank(uint32_t block, std::span<const uint32_t> masks) {
-    const std::span<const uint32_t> min_ranks = index_.GetMinRanks(block);
-    cost_ns_ += kNsPerEntry * masks.size();
-    uint32_t min_rank = UINT32_MAX;
-    for (size_t other = 0; other < masks.size(); ++other) {
-      min_rank = std::min(min_rank, min_ranks[other] | masks[other]);
-    }
-    return min_rank;
+  // Of the links from `block` to a block of `kind`, or UINT32_MAX.
+  uint32_t FindMinRank(uint32_t block, std::span<const BlockKind> kinds, BlockKind kind) {
+    const auto neighbours = index_.GetNeighbours(block);
+    const auto found = std::ranges::find(neighbours, kind, [&](RangeIndex::Neighbour neighbour) {
+      return kinds[neighbour.block];
+    });
+    cost_ns_ += kNsPerList + kNsPerEntry * (found - neighbours.begin());
+    return found == neighbours.end() ? UINT32_MAX : found->min_rank;
   }
 
   // Finds the links from an inner block to the mixed one of `parts`, at their sites outside the
