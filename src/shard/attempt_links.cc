@@ -9,7 +9,7 @@ namespace {
 std::vector<CrossingLink> FindRepricedLinks(std::span<const Tier> tiers,
                                             std::span<const NetChange> changes,
                                             const StepFunction& fragments) {
-  std::vector<LinkLocation> locations;
+  std::vector<TierLocation> locations;
   std::vector<const Link*> links;
   for (const NetChange& change : changes) {
     if (change.change != Change::kDearer) continue;

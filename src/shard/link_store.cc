@@ -44,7 +44,7 @@ bool NeedsRewrite(const NetChange& change) {
 // Writes the link of each of `changes`, with its label in current coordinates, to `entries`.
 void LabelChanges(std::span<const Tier> tiers, std::span<const NetChange* const> changes,
                   std::span<const TourPosition> put_labels, SegmentEntry* entries) {
-  std::vector<LinkLocation> locations;
+  std::vector<TierLocation> locations;
   for (const NetChange* change : changes) {
     if (change->last_put_index != NetChange::kAbsent) continue;
     locations.push_back({change->tier_index, change->link_index});

@@ -95,10 +95,10 @@ size_t CountStoredLinks(std::span<const Tier> tiers) {
 }
 
 std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,
-                                    std::span<const LinkLocation> locations) {
+                                    std::span<const TierLocation> locations) {
   // A counting sort by tier, so that each splice translates a prefix of the labels in one batch.
   std::vector<uint32_t> offsets(tiers.size() + 1);
-  for (const LinkLocation location : locations) ++offsets[location.tier_index + 1];
+  for (const TierLocation location : locations) ++offsets[location.tier_index + 1];
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   std::vector<uint32_t> cursors = offsets;
   std::vector<Label> sorted_labels(locations.size());
@@ -109,7 +109,7 @@ std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,
     TranslateInPlace(tiers[index].splice(), std::span(sorted_labels).first(offsets[index]));
   }
   std::vector<Label> labels(locations.size());
-  std::ranges::transform(locations, labels.begin(), [&](LinkLocation location) {
+  std::ranges::transform(locations, labels.begin(), [&](TierLocation location) {
     return sorted_labels[offsets[location.tier_index]++];
   });
   return labels;
@@ -121,7 +121,7 @@ std::vector<Label> FindCurrentLabels(std::span<const Tier> tiers,
   std::ranges::transform(links, ids.begin(), &Link::id, &CrossingLink::link);
   std::vector<uint64_t> hashes(ids.size());
   std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
-  std::vector<LinkLocation> locations(ids.size());
+  std::vector<TierLocation> locations(ids.size());
   for (uint32_t tier_index = 0; tier_index < tiers.size(); ++tier_index) {
     tiers[tier_index].FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
       locations[index] = {tier_index, link_index};

@@ -86,14 +86,14 @@ class Tier {
 size_t CountStoredLinks(std::span<const Tier> tiers);
 size_t CountLiveLinks(std::span<const Tier> tiers);
 
-struct LinkLocation {
+struct TierLocation {
   uint32_t tier_index;
   uint32_t link_index;
 };
 
 // Both return one label per element, in the coordinates of the last of `tiers`.
 std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,
-                                    std::span<const LinkLocation> locations);
+                                    std::span<const TierLocation> locations);
 // The ids of `links` must be live.
 std::vector<Label> FindCurrentLabels(std::span<const Tier> tiers,
                                      std::span<const CrossingLink> links);

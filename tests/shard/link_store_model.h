@@ -81,8 +81,11 @@ class LinkStoreModel {
   }
 
   void ApplyRandomSplice(size_t piece_count, LinkStore& store) {
-    const Splice splice =
-        AddGaps(MakeRandomSplice(random_, options_.tour_length, piece_count), positions_);
+    ApplySplice(AddGaps(MakeRandomSplice(random_, options_.tour_length, piece_count), positions_),
+                store);
+  }
+
+  void ApplySplice(const Splice& splice, LinkStore& store) {
     for (TourPosition& position : positions_) position = splice.Translate(position);
     store.ApplySplice(splice);
   }
