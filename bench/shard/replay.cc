@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <malloc.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <numeric>
 
 #include "graph/check.h"
 #include "graph/large_array.h"
-#include "graph/link_sort.h"
 #include "measurement.h"
 #include "shard/segment_builder.h"
 
@@ -22,26 +22,24 @@ double GetAllocatedBytes() {
 
 // Builds the base in one pass, as a replica does that loads a checkpoint.
 std::unique_ptr<LinkStore> LoadStore(std::span<const LabelledUpdates> blocks) {
-  struct Entry {
-    Link link;
-    Label label;
-  };
-  UninitializedVector<Entry> entries;
+  std::vector<LinkBlock> link_blocks;
+  boost::unordered_flat_map<SiteId, TourPosition> positions;
   for (const auto& [updates, labels] : blocks) {
-    for (size_t index = 0; index < updates.size(); ++index) {
-      entries.push_back({updates[index].link, {labels[2 * index], labels[2 * index + 1]}});
+    LinkBlock& links = link_blocks.emplace_back();
+    for (const auto& [operation, link] : updates) {
+      positions[link.site_a] = labels[2 * links.size()];
+      positions[link.site_b] = labels[2 * links.size() + 1];
+      links.push_back(link);
     }
   }
-  SortLinksInPlace(
-      std::span(entries), [](const Entry& entry) { return GetKey(entry.link); },
-      [](const Entry& left, const Entry& right) { return IsLighter(left.link, right.link); });
-  LargeArray<Link> links(entries.size());
-  LargeArray<Label> labels(entries.size());
-  std::ranges::transform(entries, links.begin(), &Entry::link);
-  std::ranges::transform(entries, labels.begin(), &Entry::label);
-  entries = {};
-  return std::make_unique<LinkStore>(
-      BuildBaseParts(CreateSegment(std::move(links), std::move(labels))));
+  std::vector<Segment> parts = BuildUnlabelledParts(std::move(link_blocks));
+  for (const Segment& part : parts) {
+    std::ranges::transform(part.links(), part.labels->begin(), [&](const Link& link) {
+      return Label{positions.at(link.site_a), positions.at(link.site_b)};
+    });
+  }
+  IndexParts(parts);
+  return std::make_unique<LinkStore>(std::move(parts));
 }
 
 class NodeReplay {

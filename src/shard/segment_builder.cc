@@ -54,43 +54,32 @@ LargeArray<Link> RemoveReplacedLinks(LargeArray<Link> links) {
   return kept_links;
 }
 
-template <class Value>
-LargeArray<Value> CopyToLargeArray(std::span<const Value> values) {
-  LargeArray<Value> copy(values.size(), Contents::kArbitrary);
-  ForEachRange(values.size(), [&](size_t begin, size_t end) {
-    std::copy_n(values.data() + begin, end - begin, copy.data() + begin);
-  });
-  return copy;
-}
-
 }  // namespace
 
-Segment BuildUnlabelledSegment(std::vector<LinkBlock> blocks) {
+std::vector<Segment> BuildUnlabelledParts(std::vector<LinkBlock> blocks) {
   LargeArray<Link> links = RemoveReplacedLinks(ConcatenateBlocks(std::move(blocks)));
   SortLinksInPlace(
       std::span<Link>(links), [](const Link& link) { return GetKey(link); },
       [](const Link& left, const Link& right) { return IsLighter(left, right); });
-  LargeArray<Label> labels(links.size());
-  return {std::make_shared<LinkTable>(LinkTable{std::move(links), IdIndex()}),
-          std::make_shared<LargeArray<Label>>(std::move(labels))};
+  std::vector<Segment> parts(ChoosePartCount(links.size()));
+  RunInParallel(parts.size(), [&](size_t index) {
+    const size_t offset = links.size() * index / parts.size();
+    const size_t link_count = links.size() * (index + 1) / parts.size() - offset;
+    LargeArray<Link> part_links(link_count, Contents::kArbitrary);
+    ForEachRange(link_count, [&](size_t begin, size_t end) {
+      std::copy_n(links.data() + offset + begin, end - begin, part_links.data() + begin);
+    });
+    parts[index] = CreateSegment(std::move(part_links), LargeArray<Label>(link_count));
+  });
+  return parts;
 }
 
-std::vector<Segment> BuildBaseParts(Segment segment) {
-  const size_t link_count = segment.links().size();
-  std::vector<Segment> parts(ChoosePartCount(link_count));
-  RunInParallel(parts.size(), [&](size_t index) {
-    const size_t begin = link_count * index / parts.size();
-    const size_t count = link_count * (index + 1) / parts.size() - begin;
-    parts[index] = CreateSegment(CopyToLargeArray(segment.links().subspan(begin, count)),
-                                 CopyToLargeArray<Label>({segment.labels->data() + begin, count}));
-  });
-  segment = Segment();
+void IndexParts(std::span<Segment> parts) {
   for (Segment& part : parts) {
     Tier tier(GetIdentitySplice(), part);
     tier.BuildSearchIndexes();
     part = tier.segment();
   }
-  return parts;
 }
 
 }  // namespace spantree

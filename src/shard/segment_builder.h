@@ -1,5 +1,5 @@
-// Builds the one segment of a whole slot from scratch. Inserting its links batch by batch would
-// merge and index each of them many times.
+// Builds the base of a whole slot from scratch (shard/base_layout.h). Inserting its links batch by
+// batch would merge and index each of them many times. Both functions run on the compute threads.
 #pragma once
 
 #include <vector>
@@ -11,11 +11,10 @@ namespace spantree {
 
 using LinkBlock = UninitializedVector<Link>;
 
-// Of the links with one id, the last is kept. The labels are zero, and there is no id index, so a
-// store of it can only take snapshots. Runs on the compute threads.
-Segment BuildUnlabelledSegment(std::vector<LinkBlock> blocks);
+// Returns at least one part. Of the links with one id, the last is kept. The labels are zero.
+std::vector<Segment> BuildUnlabelledParts(std::vector<LinkBlock> blocks);
 
-// Divides a labelled segment into the parts of a store's base, and builds their range indexes.
-std::vector<Segment> BuildBaseParts(Segment segment);
+// Builds the range indexes of labelled parts.
+void IndexParts(std::span<Segment> parts);
 
 }  // namespace spantree

@@ -15,24 +15,21 @@ Splice ComposeAllSplices(std::span<Splice> splices) {
 
 }  // namespace
 
-SegmentLabeller::SegmentLabeller(Segment segment, size_t links_per_block)
-    : segment_(std::move(segment)),
-      links_per_block_(links_per_block),
-      is_labelled_((std::max<size_t>(segment_.links().size(), 1) - 1) / links_per_block + 1) {}
-
-std::span<const Link> SegmentLabeller::GetLinks(size_t block_index) const {
-  const std::span<const Link> rest = segment_.links().subspan(block_index * links_per_block_);
-  return rest.first(std::min(rest.size(), links_per_block_));
-}
-
-Label* SegmentLabeller::GetLabels(size_t block_index) const {
-  return segment_.labels->data() + block_index * links_per_block_;
+SegmentLabeller::SegmentLabeller(std::vector<Segment> segments, size_t links_per_block)
+    : segments_(std::move(segments)), links_per_block_(links_per_block) {
+  for (const Segment& segment : segments_) {
+    const std::span<const Link> links = segment.links();
+    for (size_t begin = 0; begin == 0 || begin < links.size(); begin += links_per_block) {
+      blocks_.push_back({links.subspan(begin, std::min(links_per_block, links.size() - begin)),
+                         segment.labels->data() + begin});
+    }
+  }
 }
 
 std::vector<SiteId> SegmentLabeller::ListSites(size_t block_index) const {
   std::vector<SiteId> sites;
-  sites.reserve(2 * GetLinks(block_index).size());
-  for (const Link& link : GetLinks(block_index)) {
+  sites.reserve(2 * blocks_[block_index].links.size());
+  for (const Link& link : blocks_[block_index].links) {
     sites.push_back(link.site_a);
     sites.push_back(link.site_b);
   }
@@ -44,16 +41,16 @@ void SegmentLabeller::ApplySplice(Splice splice) {
 }
 
 void SegmentLabeller::SetLabels(size_t block_index, std::span<const TourPosition> positions) {
-  const std::span<const Link> links = GetLinks(block_index);
+  const std::span<const Link> links = blocks_[block_index].links;
   SPANTREE_CHECK(positions.size() == 2 * links.size() && !IsLabelled(block_index),
                  "block_index={} position_count={} link_count={}", block_index, positions.size(),
                  links.size());
-  Label* const labels = GetLabels(block_index);
+  Label* const labels = blocks_[block_index].labels;
   for (size_t index = 0; index < links.size(); ++index) {
     labels[index] =
         IsSelfLoop(links[index]) ? Label() : Label{positions[2 * index], positions[2 * index + 1]};
   }
-  is_labelled_[block_index] = true;
+  blocks_[block_index].is_labelled = true;
   if (!groups_.back().splices.empty()) groups_.emplace_back();
   groups_.back().block_indexes.push_back(block_index);
   while (groups_.size() > 1 &&
@@ -69,18 +66,17 @@ void SegmentLabeller::MergeLastGroups() {
                            GetIdentitySplice()->offsets(),
                            older.block_indexes.size() * links_per_block_);
   RunInParallel(older.block_indexes.size(), [&](size_t index) {
-    const size_t block_index = older.block_indexes[index];
-    mapper.TranslateLabels({GetLabels(block_index), GetLinks(block_index).size()},
-                           GetLabels(block_index));
+    const Block& block = blocks_[older.block_indexes[index]];
+    mapper.TranslateLabels({block.labels, block.links.size()}, block.labels);
   });
   std::ranges::copy(older.block_indexes, std::back_inserter(groups_.back().block_indexes));
   if (groups_.size() > 1) groups_.end()[-2].splices.push_back(mapper.splice());
 }
 
-Segment SegmentLabeller::FinishSegment() && {
+std::vector<Segment> SegmentLabeller::FinishSegments() && {
   if (!groups_.back().splices.empty()) groups_.emplace_back();
   while (groups_.size() > 1) MergeLastGroups();
-  return std::move(segment_);
+  return std::move(segments_);
 }
 
 }  // namespace spantree

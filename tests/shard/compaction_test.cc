@@ -174,11 +174,14 @@ TEST(BasePartsTest, HaveAllLinksInOrderAndTheirIndexes) {
   for (uint64_t id = 0; id < links.size(); ++id) {
     links[id] = {LinkId(id), SiteId(id), SiteId(id + 1), Cost::FromKey(static_cast<int64_t>(id))};
   }
-  const Segment segment = BuildUnlabelledSegment({links});
-  for (uint32_t id = 0; id < links.size(); ++id) {
-    (*segment.labels)[id] = {TourPosition(id + 1), TourPosition(id + 2)};
+  std::vector<Segment> parts = BuildUnlabelledParts({links});
+  for (const Segment& part : parts) {
+    std::ranges::transform(part.links(), part.labels->begin(), [](const Link& link) {
+      return Label{TourPosition(link.site_a.value + 1), TourPosition(link.site_b.value + 1)};
+    });
   }
-  LinkStore store(BuildBaseParts(segment));
+  IndexParts(parts);
+  LinkStore store(std::move(parts));
   EXPECT_EQ(store.GetTierCount(), 3);
   EXPECT_FALSE(store.StartCompaction());
   for (const uint32_t id : {0, 29'999, 30'000, 89'999}) {

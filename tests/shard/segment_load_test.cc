@@ -42,8 +42,11 @@ TEST(SegmentBuilderTest, KeepsTheLastLinkOfEachIdInKeyOrder) {
     expected.reserve(last_links.size());
     for (const auto& [id, link] : last_links) expected.push_back(link);
     std::ranges::sort(expected, IsLighter);
-    EXPECT_TRUE(std::ranges::equal(BuildUnlabelledSegment(std::move(blocks)).links(), expected))
-        << "seed=" << seed;
+    std::vector<Link> links;
+    for (const Segment& part : BuildUnlabelledParts(std::move(blocks))) {
+      std::ranges::copy(part.links(), std::back_inserter(links));
+    }
+    EXPECT_TRUE(links == expected) << "seed=" << seed;
   }
   SetComputeThreadCount(1);
 }
@@ -51,7 +54,11 @@ TEST(SegmentBuilderTest, KeepsTheLastLinkOfEachIdInKeyOrder) {
 TEST(SegmentLabellerTest, MovesBlocksOfAnyEpochsToTheLast) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 random(seed);
-    SegmentLabeller labeller(BuildUnlabelledSegment({DrawLinks(random, random() % 100, 1000)}),
+    std::vector<Segment> segments(1 + random() % 3);
+    for (Segment& segment : segments) {
+      segment = BuildUnlabelledParts({DrawLinks(random, random() % 100, 1000)}).front();
+    }
+    SegmentLabeller labeller(std::move(segments),
                              /*links_per_block=*/1 + random() % 8);
     std::vector<TourPosition> positions(kSiteCount);
     for (uint32_t site = 0; site < kSiteCount; ++site) positions[site] = TourPosition(1 + site);
@@ -70,7 +77,7 @@ TEST(SegmentLabellerTest, MovesBlocksOfAnyEpochsToTheLast) {
         labeller.ApplySplice(splice);
       }
     }
-    const Segment segment = std::move(labeller).FinishSegment();
+    for (const Segment& segment : std::move(labeller).FinishSegments()) {
     for (size_t index = 0; index < segment.links().size(); ++index) {
       const Link& link = segment.links()[index];
       const Label expected =
@@ -78,6 +85,7 @@ TEST(SegmentLabellerTest, MovesBlocksOfAnyEpochsToTheLast) {
                            : Label{positions[link.site_a.value], positions[link.site_b.value]};
       ASSERT_EQ((*segment.labels)[index].position_a, expected.position_a) << "seed=" << seed;
       ASSERT_EQ((*segment.labels)[index].position_b, expected.position_b) << "seed=" << seed;
+    }
     }
   }
 }

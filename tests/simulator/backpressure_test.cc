@@ -64,7 +64,7 @@ TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
   EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest),
             kEpochBytes + (kLinkCount + 1) * kMemoryBytesPerSite);
   EXPECT_EQ(shard.GetPeakArrayBytes(ServiceKind::kShard),
-            self_loop_bytes + 2 * kLinkCount * kArrayBytesPerLink);
+            self_loop_bytes + kLinkCount * (kArrayBytesPerLink + kCompactionBytesPerLink));
 }
 
 TEST(BackpressureTest, ShardReservesForAnEpochOnlyWithoutAForestReplica) {

@@ -204,7 +204,7 @@ MemoryReserve ShardService::GetMemoryReserve() const {
     reserve.peak_array_bytes += put_count * sizeof(Link);
     reserve.staged_bytes += put_count * (kMemoryBytesPerLink - sizeof(Link));
   }
-  reserve.peak_array_bytes += max_link_count * kArrayBytesPerLink;
+  reserve.peak_array_bytes += max_link_count * kCompactionBytesPerLink;
   // The epoch reserve of a forest replica covers the slots of its node too.
   if (!FindReplica(placement().forest(), node())) {
     reserve.peak_array_bytes +=

@@ -114,10 +114,10 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
     }
     version_ = stager_.TakePuts(committed_version, blocks_);
   }
-  const auto segment = std::make_shared<Segment>();
+  const auto parts = std::make_shared<std::vector<Segment>>();
   const auto blocks = std::make_shared<std::vector<LinkBlock>>(std::exchange(blocks_, {}));
   RunComputeJob(
-      [&runtime = member_.runtime(), segment, blocks, snapshot = std::move(snapshot)]() mutable {
+      [&runtime = member_.runtime(), parts, blocks, snapshot = std::move(snapshot)]() mutable {
         if (snapshot) {
           auto position = blocks->begin();
           std::exchange(snapshot, nullptr)
@@ -126,17 +126,17 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
               });
         }
         runtime.RecordComputation(Computation::kSlotSort, 1);
-        *segment = BuildUnlabelledSegment(std::move(*blocks));
+        *parts = BuildUnlabelledParts(std::move(*blocks));
       },
-      [this, segment, committed_version] {
+      [this, parts, committed_version] {
         if (version_ > base_version_ && version_ == committed_version &&
             !empty_checkpoint_version_) {
+          LinkStore links(*parts);
           LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
-                  segment->links().size(), slot_.index(), version_);
-          LinkStore links({*segment});
+                  links.GetLinkCount(), slot_.index(), version_);
           listener_.on_run_sorted(version_, links);
         }
-        labeller_ = std::make_shared<SegmentLabeller>(std::move(*segment),
+        labeller_ = std::make_shared<SegmentLabeller>(std::move(*parts),
                                                       member_.options().links_per_checkpoint_block);
         LabelNextBlock();
       });
@@ -144,7 +144,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
 
 void SlotLoader::LabelNextBlock() {
   const std::optional<size_t> block_index = exchange_.ChooseBlock(*labeller_);
-  if (!block_index) return IndexSegment();
+  if (!block_index) return IndexSegments();
   FetchLabels(labeller_->ListSites(*block_index), version_,
               [this, block_index](const wire::LabelReply& reply) {
                 const SpliceRun run(reply.committed());
@@ -158,11 +158,12 @@ void SlotLoader::LabelNextBlock() {
 }
 
 // The store would otherwise build the range indexes during its first epochs.
-void SlotLoader::IndexSegment() {
+void SlotLoader::IndexSegments() {
   const auto parts = std::make_shared<std::vector<Segment>>();
   RunComputeJob(
       [parts, labeller = std::move(labeller_)] {
-        *parts = BuildBaseParts(std::move(*labeller).FinishSegment());
+        *parts = std::move(*labeller).FinishSegments();
+        IndexParts(*parts);
       },
       [this, parts] {
         const wire::LabelRequest& request = label_request_.cluster().label_request();

@@ -1,6 +1,6 @@
 // Builds a slot's link store, while epochs continue without it:
 //   1. It collects the links of the previous store or of a checkpoint, and the staged puts of a
-//      bulk run that follows them, and sorts them into one segment.
+//      bulk run that follows them, and sorts them into segments.
 //   2. It labels that block by block, and indexes it. A cell supplies each block's labels together
 //      with the splices since the previous block.
 //   3. It applies the rest of the log in batches, which are labelled in the same way.
@@ -51,7 +51,7 @@ class SlotLoader {
   // The links at `version_` are those of `blocks_`, or of `snapshot` unless that is null.
   void SortLinks(std::shared_ptr<const LinkSnapshot> snapshot, Version committed_version);
   void LabelNextBlock();
-  void IndexSegment();
+  void IndexSegments();
   // Runs `job` on Lane::kCompute, and then `on_complete`.
   void RunComputeJob(Task job, Task on_complete);
   void RecordJobProgress();
@@ -77,7 +77,7 @@ class SlotLoader {
   std::shared_ptr<SegmentLabeller> labeller_;  // In step 2.
   std::unique_ptr<LabelledStore> store_;       // In step 3.
   Version base_version_;                       // Of the links before the staged puts.
-  Version version_;                            // Of the segment.
+  Version version_;                            // Of the segments.
 
   wire::Message label_request_;  // It keeps the epoch of the last reply.
   LabelHandler label_handler_;

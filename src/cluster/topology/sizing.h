@@ -13,8 +13,9 @@ namespace spantree {
 // What a replica reports as its memory, which a node must have free to receive it.
 inline constexpr uint64_t kMemoryBytesPerSite = 200;  // Without the history.
 inline constexpr uint64_t kMemoryBytesPerLink = 100;
-// The large arrays of a link store, which a rebuild holds twice.
-inline constexpr uint64_t kArrayBytesPerLink = 64;
+// The large arrays of an indexed link store with its pending splices, and what its compaction adds.
+inline constexpr uint64_t kArrayBytesPerLink = 74;
+inline constexpr uint64_t kCompactionBytesPerLink = 54;
 inline constexpr uint64_t kCheckpointBytesPerSite = 64;
 // What a forest node needs during an ordinary epoch, for each put between two new sites.
 inline constexpr uint64_t kEpochBytesPerPut = 600;
