@@ -44,8 +44,7 @@ std::unique_ptr<LinkStore> LoadStore(std::span<const LabelledUpdates> blocks) {
 
 class NodeReplay {
  public:
-  NodeReplay(const Trace& trace, const ReplayOptions& options)
-      : trace_(trace), options_(options) {
+  NodeReplay(const Trace& trace, const ReplayOptions& options) : trace_(trace), options_(options) {
     initial_bytes_ = GetAllocatedBytes();
   }
 

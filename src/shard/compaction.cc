@@ -12,13 +12,13 @@ Compaction::Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is
     : plan_(plan),
       is_indexed_(is_indexed),
       may_build_prefix_(is_indexed && plan.kind == kMerge &&
-                     IsKeyPrefixDue(CountPendingPieces(tiers.subspan(plan.first_index - 1)),
-                                    CountStoredLinks(tiers))),
+                        IsKeyPrefixDue(CountPendingPieces(tiers.subspan(plan.first_index - 1)),
+                                       CountStoredLinks(tiers))),
       end_index_(plan.end_index) {
   for (const Tier& tier : tiers.first(plan.first_index)) {
     // A copy would keep a replaced segment in memory, and prevent relabelling in place.
     inputs_.push_back(may_build_prefix_ ? tier.CopyWithoutLiveLinks()
-                                     : Tier(GetIdentitySplice(), Segment()));
+                                        : Tier(GetIdentitySplice(), Segment()));
   }
   for (size_t index = plan.first_index; index < plan.end_index; ++index) {
     Tier& input = inputs_.emplace_back(tiers[index]);

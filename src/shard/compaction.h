@@ -22,8 +22,8 @@ class Compaction {
 
   // Call it before the store relabels its `tiers`, so that the result reaches the same coordinates.
   void RecordRelabelling(std::span<const Tier> tiers);
-  // Makes a BuildResult that is queued or running omit the remaining indexes, which take most of its
-  // time.
+  // Makes a BuildResult that is queued or running omit the remaining indexes, which take most of
+  // its time.
   void CancelIndexing() { is_indexed_ = false; }
   void BuildResult();
   // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it

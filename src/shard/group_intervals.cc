@@ -31,7 +31,8 @@ GroupRange GroupIntervals::GetRange(size_t interval_index) const {
   return {start, GetLastArgument(intervals_, interval_index), group};
 }
 
-// Gives each interval the group get_group(index), which may be kRemoved, and joins equal neighbours.
+// Gives each interval the group get_group(index), which may be kRemoved, and joins equal
+// neighbours.
 template <class GetGroup>
 void GroupIntervals::RegroupIntervals(size_t grain_size, GetGroup get_group) {
   UninitializedVector<Step> kept(intervals_.size());

@@ -5,8 +5,8 @@
 
 namespace spantree {
 
-// The groups of fragments in one round of Borůvka's algorithm. Between rounds, groups may only unite
-// or become isolated.
+// The groups of fragments in one round of Borůvka's algorithm. Between rounds, groups may only
+// unite or become isolated.
 struct RoundGroups {
   enum class State : uint8_t {
     kIdle,

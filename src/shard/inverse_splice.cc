@@ -103,18 +103,20 @@ class InverseSplice::Mapping {
       count += steps_[index].value != largest_fragment_;
     }
     small_steps_.resize(count);
-    IndexRanges(count, kWorkPerTask / kWorkPerStep).VisitRanges([&](size_t, size_t begin, size_t end) {
-      SmallStep* const steps = &small_steps_[begin];
-      inverse_.sources_.FindSteps(
-          2 * (end - begin),
-          [&](size_t index) {
-            const size_t step = steps[index / 2].index;
-            return index % 2 == 0 ? steps_[step].start : GetLastArgument(steps_, step);
-          },
-          [&](size_t index, size_t piece) {
-            (index % 2 == 0 ? steps[index / 2].first_piece : steps[index / 2].last_piece) = piece;
-          });
-    });
+    IndexRanges(count, kWorkPerTask / kWorkPerStep)
+        .VisitRanges([&](size_t, size_t begin, size_t end) {
+          SmallStep* const steps = &small_steps_[begin];
+          inverse_.sources_.FindSteps(
+              2 * (end - begin),
+              [&](size_t index) {
+                const size_t step = steps[index / 2].index;
+                return index % 2 == 0 ? steps_[step].start : GetLastArgument(steps_, step);
+              },
+              [&](size_t index, size_t piece) {
+                (index % 2 == 0 ? steps[index / 2].first_piece : steps[index / 2].last_piece) =
+                    piece;
+              });
+        });
     size_t work = 0;
     for (SmallStep& step : small_steps_) {
       step.work_end = work += step.last_piece - step.first_piece + 1 + kWorkPerStep;

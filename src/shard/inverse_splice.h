@@ -50,8 +50,8 @@ class InverseSplice {
 // fragment than the previous piece ends in. `fragments` is in the target coordinates.
 double EstimateBoundaryShare(const Splice& splice, const StepFunction& fragments);
 
-// Estimates the steps that mapping through `splice` adds to fragments of a quarter of the tour. They
-// are few if the splice moves most pieces a short distance.
+// Estimates the steps that mapping through `splice` adds to fragments of a quarter of the tour.
+// They are few if the splice moves most pieces a short distance.
 uint64_t EstimateLargeFragmentSteps(const Splice& splice);
 
 }  // namespace spantree

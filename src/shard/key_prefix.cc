@@ -67,8 +67,9 @@ const LargeArray<Label>* KeyPrefix::FindLabels(const Tier& tier) const {
 }
 
 bool KeyPrefix::CoversTiers(std::span<const Tier> lower_tiers) const {
-  return std::ranges::all_of(lower_tiers,
-                             [&](const Tier& tier) { return FindLabels(tier) != nullptr || CountLinks(tier) == 0; });
+  return std::ranges::all_of(lower_tiers, [&](const Tier& tier) {
+    return FindLabels(tier) != nullptr || CountLinks(tier) == 0;
+  });
 }
 
 }  // namespace spantree

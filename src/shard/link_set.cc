@@ -131,13 +131,10 @@ std::vector<Link> LinkSet::ReadLinks(LinkKey last_key, size_t max_link_count) {
 }
 
 std::vector<Link> FindLiveLinks(std::span<const Tier> tiers, std::span<const LinkId> ids) {
-  std::vector<uint64_t> hashes(ids.size());
-  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
   std::vector<Link> links;
-  for (const Tier& tier : tiers) {
-    tier.FindLinks(ids, hashes, [&](size_t /*index*/, uint32_t link_index) {
-      links.push_back(tier.segment().links()[link_index]);
-    });
+  for (const auto [tier_index, link_index] : LocateLinks(tiers, ids)) {
+    if (tier_index == TierLocation::kAbsent) continue;
+    links.push_back(tiers[tier_index].segment().links()[link_index]);
   }
   return links;
 }

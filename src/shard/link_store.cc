@@ -221,6 +221,7 @@ size_t LinkStore::CountFixedTiers() const {
 CompactionConditions LinkStore::GetCompactionConditions() const {
   return {.base = base_,
           .search_overhead_ns = search_overhead_ns_,
+          .eager_piece_count = policy_.IsEager() ? policy_.mean_piece_count() : 0,
           .needs_indexes = policy_.NeedsIndexes(),
           .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
           .has_snapshot = !last_snapshot_.expired()};

@@ -18,6 +18,9 @@ constexpr uint64_t kBaseRatio = 8;
 constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 // A rebuild is overdue at this multiple of any of its thresholds.
 constexpr uint64_t kOverdueFactor = 3;
+// Pending splices slow the scan of an eager standby that is hedged or takes over, so it also
+// relabels at this interval. That costs it this fraction of a primary's time.
+constexpr uint64_t kMaxDeferredEpochCount = 12;
 // Fewer steps cost a search less than a scan of a KeyPrefix.
 constexpr uint64_t kMaxLinksPerPrefixStep = 512;
 // The limits of SpliceBacklog, which apply beyond kMaxPendingSpliceCount splices.
@@ -107,6 +110,9 @@ bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& c
   const uint64_t link_count = CountStoredLinks(tiers);
   if (conditions.is_relabelled_by_search) return false;
   if (kMinLinksPerPiece * piece_count > link_count) return true;
+  if (conditions.eager_piece_count > 0) {
+    return piece_count > kMaxDeferredEpochCount * conditions.eager_piece_count;
+  }
   if (!conditions.needs_indexes) return false;
   // Ski rental: index again once the searches have lost as much time as that takes.
   return (piece_count > 0 && conditions.search_overhead_ns >= kIndexNsPerLink * link_count) ||
@@ -124,8 +130,8 @@ std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers,
   if (tiers.empty()) return std::nullopt;
   const uint64_t weight_limit = std::clamp(kForegroundRatio * GetWeight(tiers.back()),
                                            kMinForegroundLimit, kMaxForegroundLimit);
-  const auto lowest_index =
-      FindLowestDueTier(tiers, first_index, GetWeight, [&](size_t, uint64_t weight, uint64_t above) {
+  const auto lowest_index = FindLowestDueTier(
+      tiers, first_index, GetWeight, [&](size_t, uint64_t weight, uint64_t above) {
         return weight <= kTierRatio * above && weight + above <= weight_limit;
       });
   if (lowest_index) return CompactionPlan{kMerge, *lowest_index, tiers.size()};
@@ -169,8 +175,7 @@ std::optional<CompactionPlan> SelectBaseCompaction(std::span<const Tier> tiers,
 std::optional<CompactionPlan> SelectBackgroundMerge(std::span<const Tier> tiers, size_t first_index,
                                                     const CompactionConditions& conditions) {
   const auto lowest_index = FindLowestDueTier(
-      tiers, first_index,
-      conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
+      tiers, first_index, conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
       [&](size_t index, uint64_t weight, uint64_t above) {
         // Only a merge builds an inverse, and without one every search reads all pieces.
         if (conditions.needs_indexes && tiers[index].inverse() == nullptr &&

@@ -1,5 +1,5 @@
-// Decides which tiers to merge, relabel or rebuild. All decisions are functions of sizes: none reads
-// a clock.
+// Decides which tiers to merge, relabel or rebuild. All decisions are functions of sizes: none
+// reads a clock.
 #pragma once
 
 #include <optional>
@@ -27,8 +27,8 @@ struct CompactionPlan {
   Kind kind;
   size_t first_index = 0;
   size_t end_index = 0;
-  // A rebuild step moves the links through `last_key` of the first `source_count` tiers, and divides
-  // them into `part_count` parts.
+  // A rebuild step moves the links through `last_key` of the first `source_count` tiers, and
+  // divides them into `part_count` parts.
   size_t source_count = 0;
   LinkKey last_key = kMaxKey;
   size_t part_count = 1;
@@ -39,7 +39,8 @@ size_t ChoosePartCount(uint64_t link_count);
 
 // A merge to run at once, of tiers from `first_index` on. It is small, unless the background merges
 // do not keep up. It then has the lightest pair of tiers that bounds the tier count.
-std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers, size_t first_index);
+std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers,
+                                                    size_t first_index);
 
 // The pieces of all splices above the bottom tier.
 uint64_t CountPendingPieces(std::span<const Tier> tiers);
@@ -60,6 +61,8 @@ struct CompactionConditions {
   BaseLayout base;
   // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
+  // The mean size of a splice if relabelling is eager, else 0.
+  uint64_t eager_piece_count = 0;
   // SearchPolicy::NeedsIndexes.
   bool needs_indexes = false;
   // The next search is expected to apply the pending splices.

@@ -17,16 +17,13 @@ NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> upda
   }
 
   changes_.resize(ids.size());
-  std::vector<uint64_t> hashes(ids.size());
   RunRangesInParallel(ids.size(), kChangesPerTask, [&](size_t begin, size_t end) {
-    const auto task_ids = std::span(ids).subspan(begin, end - begin);
-    const auto task_hashes = std::span(hashes).subspan(begin, end - begin);
-    std::ranges::transform(task_ids, task_hashes.begin(), IdIndex::HashId);
-    for (uint32_t tier_index = 0; tier_index < tiers.size(); ++tier_index) {
-      const Tier& tier = tiers[tier_index];
-      tier.FindLinks(task_ids, task_hashes, [&](size_t index, uint32_t link_index) {
-        changes_[begin + index] = {tier.segment().links()[link_index], tier_index, link_index};
-      });
+    const std::vector<TierLocation> locations =
+        LocateLinks(tiers, std::span(ids).subspan(begin, end - begin));
+    for (size_t index = begin; index < end; ++index) {
+      const auto [tier_index, link_index] = locations[index - begin];
+      if (tier_index == TierLocation::kAbsent) continue;
+      changes_[index] = {tiers[tier_index].segment().links()[link_index], tier_index, link_index};
     }
   });
 

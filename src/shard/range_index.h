@@ -97,7 +97,7 @@ class RangeIndex {
   uint32_t block_count_ = 0;
   LargeArray<Entry> entries_;  // In the order of (bucket, rank).
   LargeArray<uint32_t> bucket_offsets_;
-  std::vector<LargeArray<Entry>> node_entries_;  // By level, from 1.
+  std::vector<LargeArray<Entry>> node_entries_;     // By level, from 1.
   std::vector<std::vector<Neighbour>> neighbours_;  // By block.
   size_t link_count_;
   size_t sample_stride_;

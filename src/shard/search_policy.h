@@ -22,6 +22,7 @@ class SearchPolicy {
   void RecordAbandonedIndexSearch();
   void RecordFullScan() { splices_since_scan_ = 0; }
 
+  uint64_t mean_piece_count() const { return mean_piece_count_; }
   bool IsEager() const { return is_eager_; }
   // Whether a full scan relabelled in the previous epoch. False in a replica that does not search.
   bool IsRelabelledBySearch() const { return is_eager_ && splices_since_scan_ <= 1; }

@@ -1,6 +1,7 @@
 #include "shard/tier.h"
 
 #include <numeric>
+#include <utility>
 
 #include "graph/check.h"
 #include "graph/parallel_for.h"
@@ -94,6 +95,31 @@ size_t CountStoredLinks(std::span<const Tier> tiers) {
   return link_count;
 }
 
+std::vector<TierLocation> LocateLinks(std::span<const Tier> tiers, std::span<const LinkId> ids) {
+  std::vector<TierLocation> locations(ids.size());
+  // Of the ids that no lower tier has.
+  std::vector<LinkId> open_ids(ids.begin(), ids.end());
+  std::vector<uint64_t> hashes(ids.size());
+  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
+  std::vector<uint32_t> indexes(ids.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  size_t open_count = ids.size();
+  for (uint32_t tier_index = 0; tier_index < tiers.size(); ++tier_index) {
+    tiers[tier_index].FindLinks({open_ids.data(), open_count}, hashes,
+                                [&](size_t index, uint32_t link_index) {
+                                  locations[indexes[index]] = {tier_index, link_index};
+                                });
+    const size_t searched_count = std::exchange(open_count, 0);
+    for (size_t index = 0; index < searched_count; ++index) {
+      open_ids[open_count] = open_ids[index];
+      hashes[open_count] = hashes[index];
+      indexes[open_count] = indexes[index];
+      open_count += locations[indexes[index]].tier_index == TierLocation::kAbsent;
+    }
+  }
+  return locations;
+}
+
 std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,
                                     std::span<const TierLocation> locations) {
   // A counting sort by tier, so that each splice translates a prefix of the labels in one batch.
@@ -119,15 +145,7 @@ std::vector<Label> FindCurrentLabels(std::span<const Tier> tiers,
                                      std::span<const CrossingLink> links) {
   std::vector<LinkId> ids(links.size());
   std::ranges::transform(links, ids.begin(), &Link::id, &CrossingLink::link);
-  std::vector<uint64_t> hashes(ids.size());
-  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
-  std::vector<TierLocation> locations(ids.size());
-  for (uint32_t tier_index = 0; tier_index < tiers.size(); ++tier_index) {
-    tiers[tier_index].FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
-      locations[index] = {tier_index, link_index};
-    });
-  }
-  return GetCurrentLabels(tiers, locations);
+  return GetCurrentLabels(tiers, LocateLinks(tiers, ids));
 }
 
 TierMappers CreateMappers(std::span<const Tier> tiers, const StepFunction& fragments) {

@@ -87,9 +87,14 @@ size_t CountStoredLinks(std::span<const Tier> tiers);
 size_t CountLiveLinks(std::span<const Tier> tiers);
 
 struct TierLocation {
-  uint32_t tier_index;
-  uint32_t link_index;
+  static constexpr uint32_t kAbsent = UINT32_MAX;
+
+  uint32_t tier_index = kAbsent;
+  uint32_t link_index = kAbsent;
 };
+
+// Returns where each of `ids` is live.
+std::vector<TierLocation> LocateLinks(std::span<const Tier> tiers, std::span<const LinkId> ids);
 
 // Both return one label per element, in the coordinates of the last of `tiers`.
 std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,

@@ -86,10 +86,8 @@ void ReplayRemovals(const Tier& before, const Tier& after, std::span<Tier> merge
   is_removed.ClearBits(after.is_live());
   std::vector<LinkId> ids;
   is_removed.VisitSetBits([&](size_t index) { ids.push_back(before.segment().links()[index].id); });
-  std::vector<uint64_t> hashes(ids.size());
-  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
-  for (Tier& tier : merged) {
-    tier.FindLinks(ids, hashes, [&](size_t, uint32_t index) { tier.RemoveLink(index); });
+  for (const auto [tier_index, link_index] : LocateLinks(merged, ids)) {
+    merged[tier_index].RemoveLink(link_index);
   }
 }
 

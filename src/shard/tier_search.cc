@@ -88,9 +88,10 @@ class TierSearch::Worker {
     std::vector<std::span<const MixedPart>> mixed_blocks;
     for (auto begin = mixed_parts.begin(); begin != mixed_parts.end();) {
       const uint32_t block = GetBlock(begin->first);
-      const auto end = std::ranges::upper_bound(begin, mixed_parts.end(),
-                                                index_.GetLastPosition(block), {}, &MixedPart::first);
-      if (!inner_blocks.empty() && FindMinRank(block, kinds, BlockKind::kInner) < GetBestRank(group)) {
+      const auto end = std::ranges::upper_bound(
+          begin, mixed_parts.end(), index_.GetLastPosition(block), {}, &MixedPart::first);
+      if (!inner_blocks.empty() &&
+          FindMinRank(block, kinds, BlockKind::kInner) < GetBestRank(group)) {
         mixed_blocks.emplace_back(begin, end);
       }
       begin = end;
@@ -150,9 +151,8 @@ class TierSearch::Worker {
   // Of the links from `block` to a block of `kind`, or UINT32_MAX.
   uint32_t FindMinRank(uint32_t block, std::span<const BlockKind> kinds, BlockKind kind) {
     const auto neighbours = index_.GetNeighbours(block);
-    const auto found = std::ranges::find(neighbours, kind, [&](RangeIndex::Neighbour neighbour) {
-      return kinds[neighbour.block];
-    });
+    const auto found = std::ranges::find(
+        neighbours, kind, [&](RangeIndex::Neighbour neighbour) { return kinds[neighbour.block]; });
     cost_ns_ += kNsPerList + kNsPerEntry * (found - neighbours.begin());
     return found == neighbours.end() ? UINT32_MAX : found->min_rank;
   }

@@ -131,6 +131,25 @@ TEST_P(IndexSearchTest, MiddleCutExaminesFewLinks) {
   EXPECT_LT(CompareWithScan(cut, SearchBudget::kUnlimitedNs).examined_count, kLinkCount / 10);
 }
 
+// Dead links fill every list, so that each round descends to all buckets of its groups.
+TEST_P(IndexSearchTest, BudgetBoundsTheWorkWhereNoListHelps) {
+  constexpr size_t kLinkCount = 400'000;
+  constexpr uint32_t kFragmentCount = 64;
+  PushTier(kLinkCount, 0);
+  tiers[0].RemoveLinks(0, kLinkCount - 2000);
+  std::vector<StepFunction::Step> steps(kFragmentCount);
+  for (uint32_t index = 0; index < kFragmentCount; ++index) {
+    steps[index] = {index * (kTourLength / kFragmentCount), index};
+  }
+  const Fragments fragments = {StepFunction(steps), kFragmentCount, kTourLength};
+  constexpr uint64_t kBudgetNs = kLinkCount / 2;
+  const CutSearchResult result = CompareWithScan(fragments, kBudgetNs);
+  EXPECT_TRUE(result.has_exceeded_budget);
+  EXPECT_LT(result.examined_count, kLinkCount * 3 / 2);
+  EXPECT_GT(CompareWithScan(fragments, SearchBudget::kUnlimitedNs).examined_count,
+            kLinkCount * 3 / 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, IndexSearchTest,
                          testing::Values(Shape::kRandom, Shape::kShortSpans, Shape::kHubs,
                                          Shape::kPriceRegions));

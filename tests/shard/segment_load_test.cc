@@ -78,14 +78,14 @@ TEST(SegmentLabellerTest, MovesBlocksOfAnyEpochsToTheLast) {
       }
     }
     for (const Segment& segment : std::move(labeller).FinishSegments()) {
-    for (size_t index = 0; index < segment.links().size(); ++index) {
-      const Link& link = segment.links()[index];
-      const Label expected =
-          IsSelfLoop(link) ? Label()
-                           : Label{positions[link.site_a.value], positions[link.site_b.value]};
-      ASSERT_EQ((*segment.labels)[index].position_a, expected.position_a) << "seed=" << seed;
-      ASSERT_EQ((*segment.labels)[index].position_b, expected.position_b) << "seed=" << seed;
-    }
+      for (size_t index = 0; index < segment.links().size(); ++index) {
+        const Link& link = segment.links()[index];
+        const Label expected =
+            IsSelfLoop(link) ? Label()
+                             : Label{positions[link.site_a.value], positions[link.site_b.value]};
+        ASSERT_EQ((*segment.labels)[index].position_a, expected.position_a) << "seed=" << seed;
+        ASSERT_EQ((*segment.labels)[index].position_b, expected.position_b) << "seed=" << seed;
+      }
     }
   }
 }
