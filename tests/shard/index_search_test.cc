@@ -150,6 +150,26 @@ TEST_P(IndexSearchTest, BudgetBoundsTheWorkWhereNoListHelps) {
             kLinkCount * 3 / 2);
 }
 
+// The fragment covers the block of one site, and only a part of the other site's block.
+TEST(BlockMatrixTest, FindsALinkIntoTheRestOfAPartlyCoveredBlock) {
+  const Fragments cut = {StepFunction({{0, 0}, {10'001, 1}, {30'001, 0}}), 2, kTourLength};
+  for (const uint32_t outer_position : {10'000, 30'001}) {
+    std::vector<Link> links(kTourLength);
+    std::vector<SegmentEntry> entries;
+    for (uint32_t id = 0; id < links.size(); ++id) {
+      links[id] = {LinkId(id), SiteId(0), SiteId(1), Cost::FromKey(id)};
+      const Label label = id == 0 ? Label{TourPosition(20'000), TourPosition(outer_position)}
+                                  : Label{TourPosition(id - 1), TourPosition(id)};
+      entries.push_back({&links[id], label});
+    }
+    std::array tiers = {Tier(GetIdentitySplice(), SortIntoSegment(entries))};
+    tiers[0].BuildRangeIndex();
+    EXPECT_EQ(
+        SearchIndex(tiers, NetChanges(tiers, {}), cut, SearchBudget::kUnlimitedNs).certificate,
+        (std::vector<CrossingLink>{{links[0], 1, 0}}));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, IndexSearchTest,
                          testing::Values(Shape::kRandom, Shape::kShortSpans, Shape::kHubs,
                                          Shape::kPriceRegions));
