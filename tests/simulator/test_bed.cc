@@ -101,7 +101,7 @@ Version TestBed::CommitUpdates(const std::vector<Update>& updates) {
 }
 
 Version TestBed::CommitUpdatesUnderLoad(const std::vector<Update>& updates, Workload& workload) {
-  // The slowest simulated machines take half of a call's timeout for this many epochs.
+  // On the slowest simulated machines this many epochs take 1.5 s, the shortest call timeout.
   constexpr uint64_t kOverloadEpochCount = 20;
   const auto attempt = [&] {
     Result<VersionRange> versions =
