@@ -349,3 +349,4 @@ An unchanged test that passes proved too little: faster refusals and relays can 
 | The eight tests of `SingleFaultTest` had other names, and `RoundPacerTest` had moved its steady writes to slower disks | The names are restored, and the limit of 10 ms holds on the former disks too. The limit on their rounds went with the interval |
 | Three backup tests have longer checkpoint intervals | Accepted: the scrub or a truncation would remove the fault before the backup meets it |
 | `NodeProbesNoLaterHubWhileItsSecondAwaitsTheLog` allows probes for a relay | Accepted: only to hubs that already send notices to the node, so it gets no new peer |
+| Three mutants seemed caught by `--old-disks` seeds 145 and 221, which failed through the harness's overload and not through the mutation | Seed 232 catches `recovery_without_census`. `recovery_without_listening` and `plan_drops_substitutes` now name unit tests; the second needed a new one |
