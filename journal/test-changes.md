@@ -350,3 +350,4 @@ An unchanged test that passes proved too little: faster refusals and relays can 
 | Three backup tests have longer checkpoint intervals | Accepted: the scrub or a truncation would remove the fault before the backup meets it |
 | `NodeProbesNoLaterHubWhileItsSecondAwaitsTheLog` allows probes for a relay | Accepted: only to hubs that already send notices to the node, so it gets no new peer |
 | Three mutants seemed caught by `--old-disks` seeds 145 and 221, which failed through the harness's overload and not through the mutation | Seed 232 catches `recovery_without_census`. `recovery_without_listening` and `plan_drops_substitutes` now name unit tests; the second needed a new one |
+| With the range index, the test of abandoned searches called the policy directly, so nothing checked that a search informs it | `BudgetBoundsTheWorkWhereNoListHelps` does |

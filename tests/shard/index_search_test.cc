@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "graph/parallel_for.h"
+#include "shard/cut_search.h"
 #include "shard/full_scan.h"
 #include "shard/key_prefix.h"
 #include "shard/link_store_model.h"
@@ -148,6 +149,18 @@ TEST_P(IndexSearchTest, BudgetBoundsTheWorkWhereNoListHelps) {
   EXPECT_LT(result.examined_count, kLinkCount * 3 / 2);
   EXPECT_GT(CompareWithScan(fragments, SearchBudget::kUnlimitedNs).examined_count,
             kLinkCount * 3 / 2);
+
+  // The policy learns of the searches that exceed its own budget.
+  SearchPolicy searching_policy;
+  SearchPolicy standby_policy;
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    TrySearchWithoutFullScan(tiers, NetChanges(tiers, {}), fragments, SearchMode::kAutomatic,
+                             searching_policy);
+    searching_policy.RecordSplice(500, kLinkCount);
+    standby_policy.RecordSplice(500, kLinkCount);
+  }
+  EXPECT_TRUE(searching_policy.IsEager());
+  EXPECT_FALSE(standby_policy.IsEager());
 }
 
 // The fragment covers the block of one site, and only a part of the other site's block.
