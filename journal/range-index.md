@@ -173,8 +173,8 @@ at 108 to 137, so this is a test of starvation, not of speed.
 At a load of about 50 and 20,000 updates/s, two runs had a median of 8 ms, a p99.9 of 75 and 182, and 37 µs per update, in 185 epochs per second.
 
 In each starved run, the lag was 100 to 200 ms at first, jumped to its maximum, and then stayed near 400. The likely cause is that a stall makes a few epochs large, which
-drops the index, and that the scans then keep the epochs above the limit for returning to it. Twice the limits on several threads, as on one, gave 20 and 19 µs per update,
-but a p99.9 of 1,090 and 508 at a load of 150. That decided nothing, so the limits stayed.
+drops the index, and that the scans then keep the epochs above the limit for returning to it. Twice the limits on several threads, as on one, gave 20, 19 and 17 µs per update,
+but a p99.9 of 1,090, 508 and 1,589 at loads of 148, 165 and 208. That decided nothing, so the limits stayed.
 
 ## What is left
 
