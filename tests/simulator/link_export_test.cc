@@ -124,6 +124,17 @@ TEST_F(LinkExportTest, FailsWhenAllReplicasOfASlotStop) {
       wire::UNAVAILABLE);
 }
 
+TEST_F(LinkExportTest, FailsQuicklyIfTheSlotsAreLostBeforeTheFirstLinks) {
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const bool is_export_call =
+        envelope.sender.node == 0 && envelope.message.cluster().has_slot_request();
+    return is_export_call ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  const Duration start_time = scenario.world().GetTime();
+  EXPECT_EQ(ReadRemainingPages(StartExport()), wire::UNAVAILABLE);
+  EXPECT_LE((scenario.world().GetTime() - start_time) / 1ms, 4000);
+}
+
 TEST_F(LinkExportTest, SecondPassHasTheSamePagesAfterUpdatesAndAShardFailure) {
   const Result<ExportPage> first_page = ReadPage(std::nullopt);
   const auto read_pages = [&](bool keeps_view) {

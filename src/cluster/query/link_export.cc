@@ -66,6 +66,7 @@ Result<std::string> LinkExport::TakePage(uint64_t offset) {
   const uint64_t read_count = buffer_offset_ + buffer_.size() / sizeof(Link);
   SPANTREE_CHECK(!unfinished_slots_.empty() || read_count == *link_count_,
                  "the slots have sent read_count={} of link_count={}", read_count, *link_count_);
+  has_sent_links_ = true;
   return take_links(page_bytes_ / sizeof(Link));
 }
 
@@ -107,9 +108,11 @@ std::unique_ptr<SlotCall> LinkExport::CallSlots(const SlotFunction& function,
       *request.add_targets() = MakeTarget(replica, std::string(input));
     }
   }
+  // The response starts with the first links. Until then the client can still retry elsewhere.
+  const Duration slot_timeout = has_sent_links_ ? kPageTimeout : kSlotTransferTimeout;
   // Through the cells, the pages would compete with the epochs for those nodes' bandwidth.
   const SlotCallOptions options{
-      .timing = kSlotTaskTiming, .slot_timeout = kPageTimeout, .is_relayed = false};
+      .timing = kSlotTaskTiming, .slot_timeout = slot_timeout, .is_relayed = false};
   return std::make_unique<SlotCall>(
       client_, std::move(request), std::move(slots), options,
       [this, callback = std::move(callback)](Result<SlotCallResult> result) {

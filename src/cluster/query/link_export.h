@@ -66,6 +66,7 @@ class LinkExport {
   std::unique_ptr<SlotCall> count_call_;
   std::optional<uint64_t> link_count_;
   std::optional<Error> error_;
+  bool has_sent_links_ = false;
   Lifetime lifetime_;
 };
 
