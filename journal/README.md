@@ -52,7 +52,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [own-raft](own-raft.md): Why Raft is written here
 - [log-dissemination](log-dissemination.md): Taking payloads off the leader, and the log's roofline
-- [release-comparison](release-comparison.md): Two regressions against 0.1.0, and their causes
+- [release-comparison](release-comparison.md): Timings against the releases 0.1.0 and 5f70cec, and their regressions
 - [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
 - [slot-resizing](slot-resizing.md): Slots that split and merge under load

@@ -322,3 +322,63 @@ machines in 62 s and shrank back in 153 s. During the moves it had ten faults: k
 losses. The history checker passed, and the lag had a p50 of 68, a p99 of 332 and a maximum of 1,368.
 
 With 51M links, growing took 305 s and shrinking 394 s (commit 18241d6).
+
+## The epoch rewrite against release 0.1.0
+
+Release 0.1.0 (d2b9344) alternated with commit 799c069, in three rounds with a new seed per run, on a 32-core AMD EPYC virtual machine that ran only
+three nodes and the load generator: `bench/run.sh tree-hits --sites 2000000 --duration 10 --second-run '--update-rate 900000 --duration 3 --attempt-timeout-ms 4000'`.
+
+| Load | Figure | 0.1.0 | 799c069 |
+|---|---|---|---|
+| Import | Seconds | 7.5; 5.5; 6.4 | 5.0; 5.2; 5.0 |
+| The planner's | Lag p50 | 23; 22; 22 | 24; 24; 24 |
+| | Lag p99.9 | 78; 95; 85 | 81; 66; 84 |
+| | Read p99 | 5.1; 6.4; 5.0 | **27; 10; 17** |
+| | CPU per node, % of a core | 251; 250; 250 | **664; 639; 632** |
+| Overload | Drain, 1,000 updates/s | 447; 419; 433 | 646; 644; 641 |
+| | Lag p99.9 | 3,506; 3,649; 3,719 | 1,343; 1,360; 1,376 |
+| | Read p99 | 6.9; 28; 10 | **94; 62; 67** |
+
+The drain is 48% faster. **At the planner's load, `tree-hits` takes 2.6 times the CPU time and has slower reads, with no lower lag.**
+[The journal](release-comparison.md) weighs that.
+
+## Interfaces
+
+`python3 bench/time_interfaces.py` on an otherwise idle 32-core AMD EPYC virtual machine, with three nodes and graphs of
+1,000 and 500,000 sites. Release 0.1.0 and commit 2f73038 ran alternately. The times are the range of three runs' medians, in ms.
+The host was contended during one run of 2f73038, which gave most of its upper bounds.
+
+| Interface | Small: rows | 0.1.0 | 2f73038 | Large: rows | 0.1.0 | 2f73038 |
+|---|---|---|---|---|---|---|
+| `import` | 10,200 | 34 to 39 | 47 to 63 | 5,100,000 | 1,491 to 1,651 | 1,465 to 1,580 |
+| `apply` | 2,000 | 23 to 28 | 25 to 33 | 1,000,000 | 972 to 1,089 | 819 to 1,808 |
+| `export` | 1,010 | 6.9 to 7.2 | 8.4 to 11 | 504,700 | 199 to 218 | 192 to 348 |
+| CSV updates | 10 | 1.1 to 1.2 | 2.8 to 3.3 | 100,000 | 90 to 99 | 87 to 126 |
+| JSON updates | 10 | 1.1 to 1.2 | 2.6 to 3.4 | 100,000 | 92 to 104 | 86 to 140 |
+| Batched queries | 10 | 0.22 to 0.25 | 0.23 to 0.35 | 100,000 | 45 to 51 | 49 to 73 |
+| A single local query | 1 | 0.19 to 0.22 | 0.19 to 0.28 | 1 | 0.19 to 0.22 | 0.18 to 0.30 |
+| A linearizable query | 1 | 0.44 to 0.49 | 0.50 to 0.63 | 1 | 0.47 | 0.46 to 0.70 |
+| `import` with new site names and no link ids | 10 | 27 to 30 | 33 to 54 | 100,000 | 394 to 431 | 434 to 569 |
+| `import` with known names, gzip | 10 | 23 to 26 | 29 to 46 | 100,000 | 264 to 287 | 312 to 342 |
+| `export` with names | | | | 553,700 | 270 to 322 | 310 to 339 |
+| `export` as GeoJSON | | | | 553,700 | 1,708 to 1,870 | 1,745 to 2,290 |
+| Python put of rows | 10 | 2.3 to 2.7 | 3.0 to 6.0 | 100,000 | 450 to 461 | 415 to 601 |
+| Python put of a DataFrame | 10 | 2.4 to 3.1 | 3.3 to 4.0 | 100,000 | 391 to 438 | 402 to 510 |
+| Python put of a NetworkX graph | 10 | 2.4 to 2.7 | 4.7 to 6.7 | 100,000 | 615 to 731 | 732 to 1,040 |
+| Python batched queries by name | 10 | 0.48 to 0.71 | 1.2 to 1.4 | 100,000 | 950 to 993 | 904 to 1,232 |
+| Python export | | | | 553,700 | 1,721 to 1,770 | 1,759 to 2,146 |
+| Python watch, after this many deletes | 10 | 0.73 to 1.0 | 0.76 to 0.83 | 100,000 | 134 to 203 | 121 to 203 |
+
+**Small requests and commands are slower** than in 0.1.0. A write waits for its epoch, and Python's reads are linearizable by default.
+
+`python3 bench/time_analysis.py graph.csv` with commit db21234 on such a machine, three times against nine local nodes, after
+100,000 generated `metro` updates:
+
+| Query | 10,200 links, ms | 10.2M links, ms |
+|---|---|---|
+| Path, of about 70 and 5,400 links | 0.9 to 1.1 | 5.9 to 6.3 |
+| Details of one non-tree link | 1.5 to 2.0 | 1.8 to 2.6 |
+| Details of 10,000 non-tree links | 16 to 19 | 22 to 25 |
+| Tolerance of one tree link | 1.6 to 2.3 | 3.1 to 3.4 |
+| Tolerance of 1,000 tree links | 4.2 to 6.1 | 22 to 26 |
+| The no-ops among those 100,000 updates | 1.0 to 1.1 | 1.0 to 1.4 |

@@ -1,10 +1,10 @@
-# Timing against release 0.1.0
+# Timing against the releases
 
 ## The problem
 
-The changes since the release had been timed on a loaded machine. There the median lag of `metro` seemed higher with
+The changes since release 0.1.0 had been timed on a loaded machine. There the median lag of `metro` seemed higher with
 [the epoch rule](acknowledgement-rule.md). The two series below use the commands and the idle 32-core machine of
-[performance.md](../docs/performance.md), and were verified. Times are ms, and CPU is % of a core per node.
+[earlier-figures.md](earlier-figures.md#against-release-010), and were verified. Times are ms, and CPU is % of a core per node.
 
 ## The full scan on 32 threads
 
@@ -73,3 +73,53 @@ Small batches were slower: 8 requests were in flight, and each now waits for its
 Three alternating rounds of `tree-hits` on three local nodes, with 2M sites. The drain rose from 447, 419 and 433 thousand updates/s to 646, 644 and 641. At the
 planner's load the p99.9 lag was 78, 95 and 85 ms, and is 81, 66 and 84. The costs remain: 2.6 times the CPU time, and a read p99 of 27, 10 and 17 ms instead of
 5 to 6. So the query service did not restore the release's read latency there.
+
+## Against release 5f70cec
+
+The merged epoch rewrite had to be no slower than this release. [performance.md](../docs/performance.md#against-release-5f70cec) has the method
+and the last series. All runs were verified.
+
+### The rewrite alone (f2ff366)
+
+This series has the full scan on both sides. Its `metro` runs lasted 8 and 5 s.
+
+| Load | Figure | 5f70cec | f2ff366 |
+|---|---|---|---|
+| `tree-hits` | Lag p50 | 57, 64, 65 | 55, 51, 48 |
+| | Lag p99.9 | 196, 160, 199 | 354, 156, 135 |
+| | Read p99 | 38, 36, 48 | 30, 29, 31 |
+| | CPU | 694, 719, 711 | 713, 665, 675 |
+| | Peak bytes per link replica | 107, 110, 109 | 93, 93, 95 |
+| Overload | 1,000 updates/s | 535, 573, 524 | 526, 510, 517 |
+| `metro` | Lag p50 | 7.8, 7.5, 7.3 | 8.2, 8.8, 8.8 |
+| | Lag p99.9 | 22, 67, 60 | 26, 30, 60 |
+| `metro`, 10% linearizable reads | Lag p99.9 | 23, 24, 29 | 106, 35, 40 |
+| | CPU | 181, 176, 160 | 228, 232, 238 |
+| | 1,000 links examined per cut | 6.6, 6.7, 6.8 | 8.4, 11, 16 |
+
+Blaming the rewrite for 2.6 times the CPU time of 0.1.0 was a wrong guess: 5f70cec takes as much. On both, the full scan is about half of
+an epoch of `tree-hits`. The added CPU time of the last load rose with the examined links, and ended with the range index.
+
+### The range index
+
+| ms per epoch on the critical path, `tree-hits` | 5f70cec | 048f1bb | 5f70cec, overload | 048f1bb, overload |
+|---|---|---|---|---|
+| Cut | 1.4 to 1.7 | 0.6 | 39 to 48 | 34 to 47 |
+| Search | 14 to 17 | 2.0 to 2.2 | 144 to 174 | 161 to 168 |
+| Plan | 2.2 to 2.6 | 0.9 | 97 to 124 | 102 to 119 |
+| Apply and commit | 4.1 to 6.2 | 1.7 | 110 to 118 | 67 to 76 |
+| Cell transit, wait and merge, and poll wait | 5.2 to 6.0 | 1.1 | 28 to 45 | 62 to 84 |
+| Links examined per cut | 36,000 to 39,000 | 950 to 1,020 | 400 to 430 | 370 to 380 |
+
+At the planner's load there are 135 epochs/s instead of 30. In overload both commits scan, and the rewrite loses in the cells what it gains in the apply.
+
+Doubling the epoch size at which scans start gained nothing: the p99.9 lags were 74 and 162, against 138, 63 and 72.
+
+One series of the index against its parent, with `tree-raises` too, is void, because the virtual CPUs waited for the host for 118 to 409 s per run, against 5 to 46 s
+in the other series. Its p99.9 lags on `tree-raises` were 1,483 (`metro`) and 1,958 (`random`) with the index, and 391 and 590 without, although the index
+took 10 and 7 ms per search instead of 19 and 23. That workload has no run on a quiet host.
+
+### What remains slower
+
+The no-op query takes 1.2 to 1.6 ms instead of 0.7 to 0.9, and a few interfaces take 10 to 40% longer. The median lag of `metro` is about 0.4 ms higher.
+Their causes were not found. They are accepted for the lag of `tree-hits`, and for linearizable reads that take less than half the time.
