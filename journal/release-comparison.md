@@ -117,7 +117,11 @@ Doubling the epoch size at which scans start gained nothing: the p99.9 lags were
 
 One series of the index against its parent, with `tree-raises` too, is void, because the virtual CPUs waited for the host for 118 to 409 s per run, against 5 to 46 s
 in the other series. Its p99.9 lags on `tree-raises` were 1,483 (`metro`) and 1,958 (`random`) with the index, and 391 and 590 without, although the index
-took 10 and 7 ms per search instead of 19 and 23. That workload has no run on a quiet host.
+took 10 and 7 ms per search instead of 19 and 23. Two further runs of 048f1bb timed out after 120 s, with waits of about 970 s. So that workload has no run on a quiet host.
+
+On `tree-hits` the p99.9 comes from peaks. The maximum lag of most seconds is 20 to 45 ms, and about every third second it is 50 to 110 ms. The first
+second of two of five runs had 149 and 176 ms. Acknowledgements are as late and reads are not, so the epochs are delayed. A periodic background job of the
+slots is a guess that was not traced.
 
 ### What remains slower
 
