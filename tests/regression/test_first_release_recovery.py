@@ -448,6 +448,31 @@ def test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots(cluster
     check_merged_graph(cluster)
 
 
+@mark_known_issue("the plan reduces each slot to one replica, whose checkpoint then needs no other")
+@pytest.mark.parametrize("flags", [[], ["--source-node", 0]], ids=["default", "source-node"])
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_plan_reports_that_only_discarded_checkpoints_remain(cluster, flags):
+    """The map of node 3, the only surviving shard node, shows that it has missed the recovery."""
+    shutil.copytree(
+        cluster.directory.parent / "sparse/node-3/gateway",
+        cluster.get_data_directory(3) / "gateway",
+        dirs_exist_ok=True,
+    )
+    cluster.separate_roles()
+    survivors = range(4)
+    plan = cluster.plan_recovery(survivors, *flags)
+    if "show no loss" not in plan.stdout:
+        assert "discarded" in (plan.stdout + plan.stderr).lower(), plan
+        return
+    for node in survivors:
+        assert cluster.apply_plan(node).returncode == 0
+    cluster.start_nodes(survivors)
+    outcome = wait_for_log_line(cluster, 3, "loaded slot 0|the only files")
+    if outcome == "loaded slot 0":
+        link_ids = list_stored_link_ids(cluster)
+        check_promise(link_ids == KEPT_LINK_IDS, link_ids)
+
+
 @mark_known_issue("an empty checkpoint of an earlier release may be that of another slot")
 @pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
 def test_empty_slot_loads_without_its_other_replicas(cluster):
