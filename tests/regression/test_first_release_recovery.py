@@ -448,7 +448,6 @@ def test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots(cluster
     check_merged_graph(cluster)
 
 
-@mark_known_issue("the plan reduces each slot to one replica, whose checkpoint then needs no other")
 @pytest.mark.parametrize("flags", [[], ["--source-node", 0]], ids=["default", "source-node"])
 @pytest.mark.parametrize("cluster", ["merged"], indirect=True)
 def test_plan_reports_that_only_discarded_checkpoints_remain(cluster, flags):
