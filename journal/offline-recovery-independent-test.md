@@ -35,3 +35,12 @@ One digest per log, as in the comparison of running members, needs the other log
 
 A survivor's log can be older than every surviving checkpoint of a slot, if its node was down before the loss. The plan is then refused, and only a backup helps.
 A node of a copy that still runs when the original restarts at the copy's addresses stops the original, until that node is stopped; the error says so.
+
+## Discarded checkpoints of the only shard node
+
+A later tester recovered a cluster of 0.1.0 whose only surviving shard node had missed a forced recovery. The plan showed no loss, and the cluster served
+12 discarded links and lacked 12 acknowledged ones. A node refuses such a checkpoint unless all replicas of the slot have it, but the plan had removed the
+other replicas from the map. The plan now applies that rule to the previous map (`test_plan_reports_that_only_discarded_checkpoints_remain`).
+
+If the node's map does not show that it missed the recovery, its checkpoint looks like a correct one. With only that checkpoint left, 9 of 15 plans still reported no loss.
+The report does not yet say that such a checkpoint cannot be verified.

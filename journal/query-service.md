@@ -144,3 +144,11 @@ The budgets for pages and snapshots are 3/16 of the memory limit, and a full nod
 a fifth, for readers that are rarely there. Instead a reader gets more than an eighth of a budget only from the memory that is free after the reserves.
 
 Overlapping slots were removed together with slot splits.
+
+## An export that depended on one replica
+
+`test_export_keeps_its_version_through_updates_and_a_shard_failure` failed in 2 of 63 runs on a loaded machine: after one node was killed, no replica of a
+slot answered. A call to all replicas did not wait for a node that had been late for any query in the last 2 s, nor for one that had reported `PENDING`. An
+export could therefore start with a single snapshot of a slot. The call now waits up to 250 ms for every replica whose node has not failed, and 96 of 96 runs passed.
+`ReplicasThatWereLateForAnEarlierQueryKeepSnapshots` reproduces the first cause. The cost is those 250 ms for each export and no-op query while the query
+service of a live node is silent. A replica that takes longer still has no snapshot.

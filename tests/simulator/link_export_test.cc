@@ -124,6 +124,28 @@ TEST_F(LinkExportTest, FailsWhenAllReplicasOfASlotStop) {
       wire::UNAVAILABLE);
 }
 
+TEST_F(LinkExportTest, ReplicasThatWereLateForAnEarlierQueryKeepSnapshots) {
+  const auto set_paused = [this](bool is_paused) {
+    for (const NodeId index : {4, 5}) {
+      Machine& machine = scenario.GetMachine(kFirstShard + index);
+      is_paused ? machine.Pause() : machine.Resume();
+    }
+  };
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const bool is_lost =
+        envelope.sender.node >= kFirstShard + 4 && envelope.message.cluster().has_slot_reply();
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  for (int count = 0; count < 4; ++count) StartExport();
+  scenario.cluster().SetMessageFilter(nullptr);
+  set_paused(true);
+  scenario.world().Schedule(100ms, [&] { set_paused(false); });
+  const ExportCursor cursor = StartExport();
+  scenario.world().RunFor(100ms);
+  scenario.GetMachine(kFirstShard + 3).CutPower();
+  EXPECT_EQ(ReadRemainingPages(cursor), std::nullopt);
+}
+
 TEST_F(LinkExportTest, FailsQuicklyIfTheSlotsAreLostBeforeTheFirstLinks) {
   scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
     const bool is_export_call =

@@ -186,8 +186,9 @@ bool SlotCall::IsRunning(const Replica& replica) const {
 bool SlotCall::AwaitsReplica() const {
   return options_.uses_all_replicas && std::ranges::any_of(states_, [&](const auto& entry) {
            return std::ranges::any_of(entry.second.replicas, [&](const Replica& replica) {
-             return replica.state == wire::SlotReply::NO_REPLY &&
-                    !client_.IsLate(replica.target.node());
+             return (replica.state == wire::SlotReply::NO_REPLY ||
+                     replica.state == wire::SlotReply::PENDING) &&
+                    replica.watch && !replica.watch->HasFailed();
            });
          });
 }
