@@ -21,9 +21,8 @@ struct Options {
   uint64_t epoch_count = 2000;
 };
 
-template <class Structure>
-void RunCompaction(Structure& structure) {
-  while (const std::optional<BackgroundJob> job = structure.StartCompaction()) {
+void RunCompaction(LinkStore& store) {
+  while (const std::optional<BackgroundJob> job = store.StartCompaction()) {
     job->run();
     job->finish();
   }
@@ -84,7 +83,6 @@ class Recorder {
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     store_.ApplySplice(
         forest_->ApplyDelta(delta, view->GetVersion() + epoch.updates.size()).splice);
-    RunCompaction(*forest_);
     CommitToStore(epoch.updates);
   }
 

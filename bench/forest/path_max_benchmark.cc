@@ -1,12 +1,10 @@
-// Compares path-max designs on a trace, and checks that they give the same answers: the layered
-// tree against a link-cut tree during the epochs, then two indexes of the final base.
+// Compares the chunked tree with a link-cut tree on a trace, and checks that their answers are equal.
 //
 // "reads" are the trace's path-max queries; "links" are the site pairs of its changed links.
 #include <CLI/CLI.hpp>
 #include <map>
 
 #include "forest/forest.h"
-#include "kruskal_order_index.h"
 #include "link_cut_forest.h"
 #include "timer.h"
 #include "trace_file.h"
@@ -15,7 +13,6 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMaxLinkQueriesPerEpoch = 1000;
-constexpr size_t kBaseBatchSize = 256;
 
 class Comparison {
  public:
@@ -39,7 +36,6 @@ class Comparison {
       ApplyEpoch(epoch);
     }
     PrintBytes("link-cut", link_cut_.CountBytes());
-    CompareBaseIndexes();
     for (const auto& [name, stage] : stages_) {
       fmt::print("{:<28} count={:<9} mean_ns={:.0f}\n", name, stage.count,
                  1e6 * stage.timer.SumMilliseconds() / static_cast<double>(stage.count));
@@ -62,7 +58,7 @@ class Comparison {
   void CompareQueries(const std::string& kind, std::span<const PathMaxQuery> pairs) {
     const std::vector<Query> queries(pairs.begin(), pairs.end());
     QueryResults expected;
-    MeasureStage(kind + " layered", pairs.size(),
+    MeasureStage(kind + " chunked", pairs.size(),
                  [&] { expected = forest_->GetView()->AnswerQueries(queries); });
     std::vector<std::optional<Link>> answers;
     MeasureStage(kind + " link-cut", pairs.size(), [&] {
@@ -74,12 +70,10 @@ class Comparison {
       SPANTREE_CHECK(answers[index] == std::get<PathMaxResult>(expected.results[index]).link,
                      "different answers: site_a={} site_b={}", pairs[index].site_a,
                      pairs[index].site_b);
-      query_sites_[kind].insert(query_sites_[kind].end(),
-                                {pairs[index].site_a, pairs[index].site_b});
     }
   }
 
-  // The unit is an added or repriced link. The layered tree's time includes its tour and its jobs.
+  // The unit is an added or repriced link. The chunked tree's time includes its tour.
   void ApplyEpoch(const TraceEpoch& epoch) {
     const std::shared_ptr<const ForestView> view = forest_->GetView();
     const EpochCuts cuts = FindCuts(*view, epoch.updates);
@@ -87,52 +81,11 @@ class Comparison {
     ClassifyLinks(*view, cuts, epoch.changed_links, candidates);
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     TreeChange change;
-    MeasureStage("update layered", 0, [&] {
+    MeasureStage("update chunked", 0, [&] {
       change = forest_->ApplyDelta(delta, view->GetVersion() + epoch.updates.size()).change;
-      if (const std::optional<BackgroundJob> job = forest_->StartCompaction()) {
-        job->run();
-        job->finish();
-      }
     });
-    stages_["update layered"].count += change.added.size();
+    stages_["update chunked"].count += change.added.size();
     MeasureStage("update link-cut", change.added.size(), [&] { link_cut_.ApplyChange(change); });
-  }
-
-  void CompareBaseIndexes() {
-    LayeredTree tree = forest_->GetView()->GetIndexedTree();
-    tree.RebuildBase();
-    const BaseNodes& nodes = tree.base->nodes();
-    KruskalOrderIndex(nodes).CountBytes();  // Spares both builds the faults of fresh pages.
-    BoruvkaTree boruvka(nodes);
-    MeasureStage("base build Boruvka", nodes.size(), [&] { boruvka.BuildClusters(); });
-    std::optional<KruskalOrderIndex> kruskal;
-    MeasureStage("base build Kruskal order", nodes.size(), [&] { kruskal.emplace(nodes); });
-    PrintBytes("Boruvka", boruvka.CountBytes());
-    PrintBytes("Kruskal order", kruskal->CountBytes());
-    for (const auto& [kind, sites] : query_sites_) {
-      const std::vector<TourPosition> positions = tree.FindPositions(sites);
-      std::vector<PathSegment> segments;
-      segments.reserve(sites.size() / 2);
-      for (uint32_t index = 0; index < sites.size() / 2; ++index) {
-        segments.push_back({positions[2 * index], positions[2 * index + 1], index});
-      }
-      SPANTREE_CHECK(FindMaxima(boruvka, "base " + kind + " Boruvka", segments) ==
-                         FindMaxima(*kruskal, "base " + kind + " Kruskal order", segments),
-                     "different answers: kind={}", kind);
-    }
-  }
-
-  template <class Index>
-  std::vector<LinkKey> FindMaxima(const Index& index, const std::string& name,
-                                  std::span<const PathSegment> segments) {
-    std::vector<LinkKey> maxima(segments.size(), kEmptyPathKey);
-    MeasureStage(name, segments.size(), [&] {
-      for (size_t first = 0; first < segments.size(); first += kBaseBatchSize) {
-        index.RaiseMaxima(
-            segments.subspan(first, std::min(kBaseBatchSize, segments.size() - first)), maxima);
-      }
-    });
-    return maxima;
   }
 
   void PrintBytes(std::string_view name, size_t byte_count) const {
@@ -144,7 +97,6 @@ class Comparison {
   std::vector<Link> initial_tree_;
   std::unique_ptr<Forest> forest_;
   LinkCutForest link_cut_;
-  std::map<std::string, std::vector<SiteId>> query_sites_;
   std::map<std::string, Stage> stages_;
 };
 

@@ -108,16 +108,18 @@ SiteTokens ListSiteTokens(std::span<const Vertex> vertices) {
   for (size_t site = 0; site < vertices.size(); ++site) {
     tokens.PrefetchRank(
         GetPosition(vertices[std::min(site + kPrefetchDistance, vertices.size() - 1)]));
-    if (has_link(vertices[site])) tokens.SetToken(GetPosition(vertices[site]), true);
+    if (has_link(vertices[site])) tokens.SetToken(GetPosition(vertices[site]));
   }
   return tokens;
 }
 
 // Writes the sites [begin, end), each with the link to its parent.
-void WriteNodes(const IndexedForest& forest, std::span<const Vertex> vertices, size_t begin,
-                size_t end, BaseNodes& nodes) {
-  std::vector<std::pair<SiteId, LinkRecord>> records;
-  records.reserve(end - begin);
+void WriteRecords(const IndexedForest& forest, std::span<const Vertex> vertices, size_t begin,
+                size_t end, TreeBuilder& builder) {
+  std::vector<TreeSite> sites;
+  std::vector<LinkRecord> links;
+  sites.reserve(end - begin);
+  links.reserve(end - begin);
   for (size_t site = begin; site < end; ++site) {
     if (const Vertex& later = vertices[std::min(site + kPrefetchDistance, end - 1)];
         later.parent != kNone) {
@@ -129,32 +131,26 @@ void WriteNodes(const IndexedForest& forest, std::span<const Vertex> vertices, s
     const SiteId id(forest.site_ids[site]);
     const bool is_root = vertex.parent == kNone;
     const TourPosition entry_token(vertex.degree_or_entry);
-    records.emplace_back(
-        id,
-        LinkRecord{is_root ? GetKey(MakeVirtualLink(id)) : forest.links[vertex.end / 2].key,
+    sites.push_back({id, GetPosition(vertex)});
+    links.push_back({is_root ? GetKey(MakeVirtualLink(id)) : forest.links[vertex.end / 2].key,
                    GetPosition(vertex), is_root ? 0 : GetPosition(vertices[vertex.parent]).value,
                    is_root ? 0 : vertex.end % 2, entry_token,
                    entry_token + (3 * vertex.subtree_size - 1)});
   }
-  for (size_t index = 0; index < records.size(); ++index) {
-    nodes.PrefetchNodes(index, records.size(),
-                        [&](size_t next) { return records[next].second.child_position; });
-    const auto& [id, link] = records[index];
-    nodes.SetSite({id, link.child_position});
-    nodes.SetLink(link);
-  }
+  builder.SetSites(sites);
+  builder.SetLinks(links);
 }
 
 }  // namespace
 
-BaseNodes BuildCanonicalTour(const IndexedForest& forest) {
+TreeBuilder BuildCanonicalTour(const IndexedForest& forest) {
   LargeVector<Vertex> vertices = CreateVertices(forest);
   AssignEntryTokens(RemoveLeaves(vertices), vertices);
-  BaseNodes nodes(ListSiteTokens(vertices));
+  TreeBuilder builder(ListSiteTokens(vertices));
   RunRangesInParallel(vertices.size(), kBatchSize, [&](size_t begin, size_t end) {
-    WriteNodes(forest, vertices, begin, end, nodes);
+    WriteRecords(forest, vertices, begin, end, builder);
   });
-  return nodes;
+  return builder;
 }
 
 }  // namespace spantree

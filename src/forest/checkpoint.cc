@@ -3,6 +3,7 @@
 #include <array>
 
 #include "forest/forest_view.h"
+#include "forest/tree_builder.h"
 #include "graph/array_codec.h"
 
 namespace spantree {
@@ -18,23 +19,6 @@ struct [[gnu::packed]] SiteRecord {
 struct HeaderRecord {
   uint64_t format_version = kFormatVersion;
   ForestHeader header;
-};
-
-class BlockWriter : public TreeVisitor {
- public:
-  explicit BlockWriter(const BlockSink& sink) : sink_(sink) {}
-
-  void AddSites(std::span<const TreeSite> sites) override {
-    std::vector<SiteRecord> records;
-    records.reserve(sites.size());
-    for (const auto [id, position] : sites) records.push_back({id.value, position.value});
-    sink_(AsBytes(records));
-  }
-
-  void AddLinks(std::span<const LinkRecord> links) override { sink_(AsBytes(links)); }
-
- private:
-  const BlockSink& sink_;
 };
 
 std::string ReadBlock(const BlockSource& source) {
@@ -55,30 +39,33 @@ ForestHeader ReadHeader(const BlockSource& source) {
 
 void ForestView::WriteBlocks(const BlockSink& sink) const {
   sink(AsBytes(std::array{HeaderRecord{.header = header_}}));
-  BlockWriter writer(sink);
-  lookup_tree().Scan(writer);
+  const auto write_sites = [&](std::span<const TreeSite> sites) {
+    std::vector<SiteRecord> records;
+    records.reserve(sites.size());
+    for (const auto [id, position] : sites) records.push_back({id.value, position.value});
+    sink(AsBytes(records));
+  };
+  tree_.ScanTree(write_sites, [&](std::span<const LinkRecord> links) { sink(AsBytes(links)); });
 }
 
 ForestView ForestView::ReadBlocks(const BlockSource& source) {
   const ForestHeader header = ReadHeader(source);
-  BaseTreeBuilder builder;
-  builder.ReserveSites(header.summary.site_count);
-  for (uint64_t site_count = 0; site_count < header.summary.site_count;) {
-    std::vector<TreeSite> sites;
+  LargeVector<TreeSite> sites;
+  sites.reserve(header.summary.site_count);
+  while (sites.size() < header.summary.site_count) {
     for (const SiteRecord record : DecodeArray<SiteRecord>(ReadBlock(source))) {
       sites.push_back({SiteId(record.id), TourPosition(record.position)});
     }
-    builder.AddSites(sites);
-    site_count += sites.size();
   }
+  TreeBuilder builder = TreeBuilder::CreateWithSites(std::move(sites));
   // Each site has one link toward the root.
   for (uint64_t link_count = 0; link_count < header.summary.site_count;) {
     const auto links = DecodeArray<LinkRecord>(ReadBlock(source));
-    builder.AddLinks(links);
+    builder.SetLinks(links);
     link_count += links.size();
   }
   SPANTREE_CHECK(!source(), "forest checkpoint has trailing blocks");
-  return {header, {builder.Finish(), {}}};
+  return {header, std::move(builder).Finish()};
 }
 
 }  // namespace spantree

@@ -24,7 +24,7 @@ struct ChangedTreeLinks {
 };
 
 // Returns the hits by link and then by update. They point into `link_batches`.
-UninitializedVector<Hit> FindHits(const LayeredTree& tree, std::span<const Update> updates,
+UninitializedVector<Hit> FindHits(const ChunkedTree& tree, std::span<const Update> updates,
                                   std::vector<UninitializedVector<TreeLink>>& link_batches) {
   const size_t batch_size = ChooseBatchSize(updates.size());
   link_batches.resize((updates.size() + batch_size - 1) / batch_size);
@@ -55,7 +55,7 @@ UninitializedVector<Hit> FindHits(const LayeredTree& tree, std::span<const Updat
   return hits;
 }
 
-ChangedTreeLinks FindChangedTreeLinks(const LayeredTree& tree, std::span<const Update> updates) {
+ChangedTreeLinks FindChangedTreeLinks(const ChunkedTree& tree, std::span<const Update> updates) {
   std::vector<UninitializedVector<TreeLink>> link_batches;
   const UninitializedVector<Hit> hits = FindHits(tree, updates, link_batches);
 
@@ -100,7 +100,7 @@ ChangedTreeLinks FindChangedTreeLinks(const LayeredTree& tree, std::span<const U
 
 // Also cuts the virtual links at the sites of `cut_links`, so that a site that loses all its links
 // is always a fragment by itself. Preserves the tour order.
-void CutVirtualLinks(const LayeredTree& tree, UninitializedVector<TreeLink>& cut_links) {
+void CutVirtualLinks(const ChunkedTree& tree, UninitializedVector<TreeLink>& cut_links) {
   std::vector<LinkLocation> locations =
       tree.LocateLinks(GenerateValues(cut_links.size(), [&](size_t index) {
         const TreeLink& cut = cut_links[index];
@@ -133,10 +133,12 @@ std::vector<CrossingLink> SortDearerLinks(std::span<const TreeLink> dearer_links
 }  // namespace
 
 EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates) {
-  ChangedTreeLinks changed = FindChangedTreeLinks(forest.lookup_tree(), updates);
-  CutVirtualLinks(forest.lookup_tree(), changed.cut_links);
+  ChangedTreeLinks changed = FindChangedTreeLinks(forest.tree(), updates);
+  CutVirtualLinks(forest.tree(), changed.cut_links);
   EpochCuts cuts = {.links = std::move(changed.cut_links),
-                    .cheaper_links = ChangeTable<TreeLink>(std::move(changed.cheaper_links))};
+                    .cheaper_links = std::move(changed.cheaper_links)};
+  cuts.cheaper_link_directory = IdDirectory(
+      0, cuts.cheaper_links.size(), [&](uint32_t index) { return cuts.cheaper_links[index].GetId(); });
   Fragments& fragments = cuts.fragments;
   fragments.count = cuts.links.size() + 1;
   fragments.tour_length = forest.GetTourLength();

@@ -4,7 +4,7 @@ namespace spantree {
 namespace {
 
 // `sites` has two elements per query.
-std::vector<PathMaxResult> FindPathMaxima(const LayeredTree& tree, std::span<const SiteId> sites) {
+std::vector<PathMaxResult> FindPathMaxima(const ChunkedTree& tree, std::span<const SiteId> sites) {
   const std::vector<TourPosition> positions = tree.FindPositions(sites);
   std::vector<PathMaxResult> results(sites.size() / 2);
   std::vector<PathSegment> segments;
@@ -13,24 +13,21 @@ std::vector<PathMaxResult> FindPathMaxima(const LayeredTree& tree, std::span<con
     results[index].connected = segment.from.value != 0 && segment.to.value != 0;
     if (results[index].connected && segment.from != segment.to) segments.push_back(segment);
   }
-  std::vector<LinkKey> maxima(results.size(), kEmptyPathKey);
-  tree.RaiseMaxima(segments, maxima);
-
-  std::vector<TreeLinkId> ids;
-  ids.reserve(segments.size());
-  for (const PathSegment& segment : segments) {
-    ids.push_back(GetTreeLinkId(maxima[segment.result_index]));
-  }
-  const std::vector<LinkLocation> locations = tree.LocateLinks(ids);
+  const std::vector<Link> links = tree.GetLinks(tree.LocateMaxima(segments));
   for (size_t index = 0; index < segments.size(); ++index) {
-    const Link link = tree.GetLink(locations[index]);
     results[segments[index].result_index] =
-        IsVirtual(link) ? PathMaxResult() : PathMaxResult{true, link};
+        IsVirtual(links[index]) ? PathMaxResult() : PathMaxResult{true, links[index]};
   }
   return results;
 }
 
 }  // namespace
+
+ForestView::ForestView(const ForestHeader& header, ChunkedTree tree)
+    : ForestView(header, std::move(tree), std::make_shared<EditState>()) {
+  edit_state_->newest_tree = tree_;
+  edit_state_->base_tour_hash = header.tour_hash;
+}
 
 QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
   std::vector<TreeLinkId> link_ids;
@@ -43,9 +40,9 @@ QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
       sites.push_back(path_max->site_b);
     }
   }
-  const std::vector<LinkLocation> links = lookup_tree().LocateLinks(link_ids);
+  const std::vector<LinkLocation> links = tree_.LocateLinks(link_ids);
   const std::vector<PathMaxResult> maxima =
-      FindPathMaxima(sites.empty() ? lookup_tree() : GetIndexedTree(), sites);
+      FindPathMaxima(tree_, sites);
 
   QueryResults answers = {.version = header_.version};
   answers.results.reserve(queries.size());
@@ -64,12 +61,12 @@ QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
 }
 
 std::vector<TourPosition> ForestView::GetPositions(std::span<const SiteId> sites) const {
-  return lookup_tree().FindPositions(sites);
+  return tree_.FindPositions(sites);
 }
 
 std::optional<uint64_t> ForestView::ReadLinks(uint64_t cursor, size_t max_link_count,
                                               std::vector<Link>& output) const {
-  return lookup_tree().ReadLinks(cursor, max_link_count, output);
+  return tree_.ReadLinks(cursor, max_link_count, output);
 }
 
 }  // namespace spantree

@@ -1,10 +1,11 @@
 // The forest at one committed epoch. Immutable, readable on any thread; it may outlive its Forest.
 #pragma once
 
+#include <mutex>
 #include <span>
 #include <vector>
 
-#include "forest/lazy_tree.h"
+#include "forest/chunked_tree.h"
 #include "graph/background.h"
 #include "graph/query.h"
 
@@ -18,19 +19,27 @@ struct ForestHeader {
   TreeSummary summary;
 };
 
+// What the Forests that continue one tree share, since only its newest version can be edited.
+struct EditState {
+  std::mutex mutex;
+  std::optional<ChunkedTree> newest_tree;  // Absent after a failed edit.
+  // `newest_tree` results from this encoded delta on the tour with that hash. An empty string
+  // stands for no change.
+  std::string last_delta;
+  uint64_t base_tour_hash = 0;
+};
+
 class ForestView {
  public:
-  ForestView(const ForestHeader& header, LazyTree tree) : header_(header), tree_(std::move(tree)) {}
-  ForestView(const ForestHeader& header, LayeredTree tree)
-      : header_(header), tree_(std::move(tree)) {}
+  // `tree` must have a store of its own.
+  ForestView(const ForestHeader& header, ChunkedTree tree);
+  ForestView(const ForestHeader& header, ChunkedTree tree, std::shared_ptr<EditState> edit_state)
+      : header_(header), tree_(std::move(tree)), edit_state_(std::move(edit_state)) {}
 
-  // For use within src/forest. A LinkLocation is valid only in the tree that returned it.
+  // For use within src/forest.
   const ForestHeader& header() const { return header_; }
-  const LayeredTree& lookup_tree() const { return tree_.lookup_tree(); }
-  // Builds the path index of the last delta, or waits for the thread that does. Path queries,
-  // ClassifyLinks and PlanDelta call it.
-  const LayeredTree& GetIndexedTree() const { return tree_.GetIndexedTree(); }
-  bool IsIndexed() const { return tree_.IsIndexed(); }
+  const ChunkedTree& tree() const { return tree_; }
+  const std::shared_ptr<EditState>& edit_state() const { return edit_state_; }
 
   Epoch GetEpoch() const { return header_.epoch; }
   Version GetVersion() const { return header_.version; }
@@ -38,9 +47,11 @@ class ForestView {
   uint64_t GetTourHash() const { return header_.tour_hash; }
   TreeSummary GetSummary() const { return header_.summary; }
   uint32_t GetTourLength() const { return spantree::GetTourLength(header_.summary.site_count); }
-  bool SharesBaseWith(const ForestView& other) const {
-    return lookup_tree().base == other.lookup_tree().base;
-  }
+  // The memory that all views of this forest need beyond that of the newest, as of the last delta.
+  // After a view is released, later deltas reuse its share; it does not return to the system.
+  size_t GetRetainedBytes() const { return tree_.GetRetainedBytes(); }
+  // False after a tour reset, a bulk run, a recovery or a copy. Each view then holds a whole tree.
+  bool SharesMemoryWith(const ForestView& other) const { return edit_state_ == other.edit_state_; }
 
   QueryResults AnswerQueries(std::span<const Query> queries) const;
   // The position of an unknown site is 0.
@@ -56,7 +67,8 @@ class ForestView {
 
  private:
   ForestHeader header_;
-  LazyTree tree_;
+  ChunkedTree tree_;
+  std::shared_ptr<EditState> edit_state_;
 };
 
 }  // namespace spantree

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "forest/layered_tree.h"
+#include "forest/chunked_tree.h"
 #include "graph/labelled_link.h"
 
 namespace spantree {
@@ -17,13 +17,14 @@ struct LinkEnds {
 };
 
 // The position of an unknown site is 0.
-std::vector<TourPosition> FindEndPositions(const LayeredTree& tree, std::span<const Link> links);
+std::vector<TourPosition> FindEndPositions(const ChunkedTree& tree, std::span<const Link> links);
 
 std::vector<TourPosition> ListEndPositions(std::span<const LabelledLink> links);
 // Labels `links` as a slot does.
-std::vector<LabelledLink> LabelLinks(const LayeredTree& tree, std::span<const Link> links);
+std::vector<LabelledLink> LabelLinks(const ChunkedTree& tree, std::span<const Link> links);
 
-LinkEnds ResolveLinkEnds(const LayeredTree& tree, uint32_t tour_length,
-                         std::span<const Link> links);
+// `sites` has one element per end.
+LinkEnds ResolveSites(const ChunkedTree& tree, std::span<const SiteId> sites);
+LinkEnds ResolveLinkEnds(const ChunkedTree& tree, std::span<const Link> links);
 
 }  // namespace spantree

@@ -1,55 +1,14 @@
 #include "forest/site_tokens.h"
 
-#include "forest/parallel_tasks.h"
-
 namespace spantree {
 
-// One more word, so that 32 bits can be read or written from any position.
 SiteTokens::SiteTokens(uint32_t tour_length)
-    : tour_length_(tour_length), words_(tour_length / 32 + 2) {
+    : tour_length_(tour_length), words_(tour_length / 32 + 1) {
   words_[0].bits = 1;
 }
 
-void SiteTokens::SetToken(TourPosition position, bool is_site) {
-  if (position.value >= tour_length_) return;
-  uint32_t& bits = words_[position.value / 32].bits;
-  const uint32_t mask = 1U << (position.value % 32);
-  bits = is_site ? bits | mask : bits & ~mask;
-}
-
-void SiteTokens::CopyTokens(const SiteTokens& source, const Splice& splice) {
-  const auto pieces = splice.offsets().steps();
-  for (size_t index = 0; index < pieces.size(); ++index) {
-    const StepFunction::Step later = pieces[std::min(index + kPrefetchDistance, pieces.size() - 1)];
-    PrefetchRank(TourPosition(std::min(later.start + later.value, tour_length_)));
-    uint32_t from = pieces[index].start;
-    uint32_t to = from + pieces[index].value;
-    if (from >= source.tour_length_ || to >= tour_length_) continue;
-    uint32_t remaining = 1 + std::min({GetLastArgument(pieces, index) - from,
-                                       source.tour_length_ - 1 - from, tour_length_ - 1 - to});
-    for (; remaining > 0; from += 32, to += 32) {
-      const uint32_t count = std::min(remaining, 32U);
-      const RankWord* word = &source.words_[from / 32];
-      const uint64_t window = (uint64_t{word[1].bits} << 32 | word[0].bits) >> (from % 32);
-      const uint64_t bits = (window & ((uint64_t{1} << count) - 1)) << (to % 32);
-      words_[to / 32].bits |= bits;
-      words_[to / 32 + 1].bits |= bits >> 32;
-      remaining -= count;
-    }
-  }
-}
-
-LargeVector<TourPosition> SiteTokens::ListPositions(const Splice& splice) const {
-  LargeVector<TourPosition> positions(words_.back().rank);
-  RunRangesInParallel(words_.size(), kTaskSize, [&](size_t begin, size_t end) {
-    for (size_t word = begin; word < end; ++word) {
-      uint32_t rank = words_[word].rank;
-      for (uint32_t bits = words_[word].bits; bits != 0; bits &= bits - 1) {
-        positions[rank++] = splice.Translate(TourPosition(32 * word + std::countr_zero(bits)));
-      }
-    }
-  });
-  return positions;
+void SiteTokens::SetToken(TourPosition position) {
+  if (position.value < tour_length_) words_[position.value / 32].bits |= 1U << position.value % 32;
 }
 
 uint32_t SiteTokens::ComputeRanks() {

@@ -13,15 +13,10 @@ class SiteTokens {
   // Only the root's token is set.
   explicit SiteTokens(uint32_t tour_length);
 
-  // Both ignore positions past the end of the tour.
-  void SetToken(TourPosition position, bool is_site);
-  // Sets the positions to which `splice` maps those of `source`.
-  void CopyTokens(const SiteTokens& source, const Splice& splice);
+  // Ignores a position past the end of the tour.
+  void SetToken(TourPosition position);
   // Must follow all changes. Returns the number of set positions.
   uint32_t ComputeRanks();
-
-  // Returns the set positions in order, each translated by `splice`.
-  LargeVector<TourPosition> ListPositions(const Splice& splice) const;
 
   // The number of set positions before `position`.
   uint32_t GetRank(TourPosition position) const {

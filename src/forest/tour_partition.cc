@@ -1,25 +1,8 @@
 #include "forest/tour_partition.h"
 
-#include "graph/radix_sort.h"
+#include "graph/parallel_algorithms.h"
 
 namespace spantree {
-
-UninitializedVector<Token> SortTokens(std::span<const TreeLink> links, const Splice& splice) {
-  auto tokens = ConcatenateRanges(links.size(), kScanGrainSize, [&](uint32_t begin, uint32_t end) {
-    UninitializedVector<Token> part(2 * (end - begin));
-    size_t count = 0;
-    for (uint32_t index = begin; index < end; ++index) {
-      part[count] = {links[index].tokens[0], 2 * index};
-      part[count + 1] = {links[index].tokens[1], 2 * index + 1};
-      count += links[index].IsPresent() ? 2 : 0;
-    }
-    part.resize(count);
-    splice.TranslateAll(count, [&](size_t index) -> auto& { return part[index].position; });
-    return part;
-  });
-  RadixSort(tokens, [](Token token) { return token.position.value; });
-  return tokens;
-}
 
 StepFunction PartitionTour(std::span<const TreeLink> links) {
   using Step = StepFunction::Step;

@@ -7,15 +7,6 @@
 
 namespace spantree {
 
-struct Token {
-  TourPosition position;
-  uint32_t end;  // 2 * the index of its link + the side toward which it crosses.
-};
-
-// The tokens of the present `links`, translated by `splice`, in tour order.
-// They are balanced parentheses.
-UninitializedVector<Token> SortTokens(std::span<const TreeLink> links, const Splice& splice);
-
 // Returns the fragment of each position in the tree without `links`, which must be in the order of
 // their first tokens. Fragment 0 contains the root, and fragment f lies below links[f - 1].
 StepFunction PartitionTour(std::span<const TreeLink> links);

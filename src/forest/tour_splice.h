@@ -20,6 +20,7 @@ struct SplicedTour {
   // Element 2 * i + side is TreeLink::tokens[side] of added link i.
   std::vector<TourPosition> added_tokens;
   std::vector<TourPosition> new_site_positions;
+  UninitializedVector<TourInterval> intervals;  // In the order of the old tour.
 };
 
 // The changes must yield a tree, apart from sites without links, which leave the tour. Links added

@@ -1,4 +1,4 @@
-// Sites and tree links with their tour positions, and the requests that path indexes answer.
+// Sites and tree links with their tour positions, and the requests for their paths.
 //
 // A virtual link joins each component to the virtual root, so the forest is always one tree. The
 // tour has one token per site and two per tree link; position 0 is the root's token.
@@ -40,15 +40,11 @@ constexpr TreeLinkId GetTreeLinkId(LinkKey key) { return {key.id, key.cost == kV
 constexpr TreeLinkId GetTreeLinkId(const Link& link) { return GetTreeLinkId(GetKey(link)); }
 
 struct TreeSite {
-  using Id = SiteId;
-
   SiteId id;
-  TourPosition position;  // 0 if the site is absent.
-
-  static TreeSite MakeAbsent(SiteId id) { return {id, {}}; }
-  Id GetId() const { return id; }
-  bool IsPresent() const { return position.value != 0; }
+  TourPosition position;
 };
+
+constexpr uint32_t GetTourLength(uint64_t site_count) { return 3 * site_count + 1; }
 
 // The side of a link that is farther from the root: the tour crosses toward it first.
 constexpr int GetChildSide(const std::array<TourPosition, 2>& tokens) {
@@ -57,31 +53,38 @@ constexpr int GetChildSide(const std::array<TourPosition, 2>& tokens) {
 
 // Both arrays are indexed by side: 0 for site_a, 1 for site_b.
 struct TreeLink {
-  using Id = TreeLinkId;
-
   Link link;
   std::array<TourPosition, 2> site_positions;
-  // Where the tour crosses the link toward that side. Both are 0 if the link is absent.
+  // Where the tour crosses the link toward that side.
   std::array<TourPosition, 2> tokens;
 
-  static TreeLink MakeAbsent(TreeLinkId id) {
-    return {.link = {.id = id.id, .cost = id.is_virtual ? kVirtualCost : Cost()}};
-  }
-  Id GetId() const { return GetTreeLinkId(link); }
-  bool IsPresent() const { return tokens[0].value != 0; }
+  TreeLinkId GetId() const { return GetTreeLinkId(link); }
   int GetChildSide() const { return spantree::GetChildSide(tokens); }
 };
 
-inline void ApplySplice(const Splice& splice, std::span<TreeSite> sites) {
-  splice.TranslateAll(sites.size(), [&](size_t index) -> auto& { return sites[index].position; });
-}
+// A TreeLink without site ids, which its positions imply. Written to checkpoints as is.
+struct LinkRecord {
+  LinkKey key;
+  TourPosition child_position;
+  uint32_t parent_position : 31;
+  uint32_t child_side : 1;
+  TourPosition entry_token;
+  TourPosition exit_token;
+};
 
-inline void ApplySplice(const Splice& splice, std::span<TreeLink> links) {
-  splice.TranslateAll(4 * links.size(), [&](size_t index) -> auto& {
-    TreeLink& link = links[index / 4];
-    return (index % 4 < 2 ? link.site_positions : link.tokens)[index % 2];
-  });
-}
+struct TourRange {
+  uint32_t begin;
+  uint32_t end;
+
+  uint32_t size() const { return end - begin; }
+};
+
+// Old positions that stay together. In the new tour it is number `rank`, from position `target`.
+struct TourInterval {
+  TourRange source;
+  uint32_t target;
+  uint32_t rank;
+};
 
 constexpr SiteId GetSite(const Link& link, int side) {
   return side == 0 ? link.site_a : link.site_b;

@@ -1,5 +1,7 @@
 #include "forest/tree_path.h"
 
+#include <utility>
+
 namespace spantree {
 namespace {
 
@@ -15,7 +17,7 @@ int GetNearSide(const TreeLink& link, TourPosition position) {
 
 std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& query,
                                      size_t max_link_count) {
-  const LayeredTree& tree = forest.GetIndexedTree();
+  const ChunkedTree& tree = forest.tree();
   const std::vector<TourPosition> ends = tree.FindPositions(std::array{query.site_a, query.site_b});
   if (ends[0].value == 0 || ends[1].value == 0) return TreePath();
 
@@ -37,14 +39,10 @@ std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& 
   while (!segments.empty()) {
     const std::vector<PathSegment> batch = std::exchange(segments, {});
     const std::vector<uint32_t> batch_predecessors = std::exchange(predecessors, {});
-    std::vector<LinkKey> maxima(batch.size(), kEmptyPathKey);
-    tree.RaiseMaxima(batch, maxima);
-    if (maxima[0].cost == kVirtualCost) return TreePath();
+    const UninitializedVector<TreeLink> links = tree.GetTreeLinks(tree.LocateMaxima(batch));
+    if (IsVirtual(links[0].link)) return TreePath();
     if (list.size() - 1 + batch.size() > max_link_count) return std::nullopt;
 
-    std::vector<TreeLinkId> ids(batch.size());
-    std::ranges::transform(maxima, ids.begin(), [](LinkKey key) { return GetTreeLinkId(key); });
-    const UninitializedVector<TreeLink> links = tree.GetTreeLinks(tree.LocateLinks(ids));
     for (const auto& [from, to, index] : batch) {
       const TreeLink& link = links[index];
       const uint32_t element = list.size();

@@ -44,7 +44,7 @@ class ForestTest : public testing::Test {
         ClassifyLinks(*view, cuts, std::span(&link, 1), candidates);
         continue;
       }
-      candidates.crossing.push_back(LabelLinks(view->GetIndexedTree(), std::span(&link, 1))[0]);
+      candidates.crossing.push_back(LabelLinks(view->tree(), std::span(&link, 1))[0]);
     }
     return PlanDelta(*view, cuts, std::move(candidates));
   }
@@ -134,8 +134,8 @@ TEST_F(ForestTest, MergesTheLastChangeOnceForConcurrentReaders) {
   const auto check_path = [&] { EXPECT_EQ(FindPathMax(*view, 3, 90).link->id, LinkId(5001)); };
   const std::jthread reader(check_path);
   check_path();
-  EXPECT_EQ(view->lookup_tree().layers.size(), 2U);
-  EXPECT_EQ(view->GetIndexedTree().layers.size(), 1U);
+  EXPECT_EQ(view->tree().layers.size(), 2U);
+  EXPECT_EQ(view->tree().layers.size(), 1U);
 }
 
 TEST_F(ForestTest, ReclaimsSitesWithoutLinks) {
@@ -166,7 +166,7 @@ TEST_F(ForestTest, RejectsDeltaThatYieldsNoTree) {
   PutPath(4);
   const Delta delta = {.base_tour_hash = forest->GetView()->GetTourHash(),
                        .removed_links = {LinkId(3)},
-                       .added_links = LabelLinks(forest->GetView()->GetIndexedTree(),
+                       .added_links = LabelLinks(forest->GetView()->tree(),
                                                  std::array{MakeLink(9, 0, 2, 1)})};
   EXPECT_THAT([&] { forest->ApplyDelta(EncodeDelta(delta), Version(5)); },
               ThrowsMessage<InvariantViolation>(HasSubstr("yields no tree")));
@@ -183,7 +183,7 @@ TEST_F(ForestTest, RejectsDeltaThatRemovesALinkTwice) {
 TEST_F(ForestTest, RejectsCertificateWithWrongLabel) {
   PutPath(4);
   const EpochCuts cuts = FindCuts(*forest->GetView(), std::array{Update::MakeDelete(LinkId(3))});
-  Candidates candidates = {.crossing = LabelLinks(forest->GetView()->GetIndexedTree(),
+  Candidates candidates = {.crossing = LabelLinks(forest->GetView()->tree(),
                                                   std::array{MakeLink(9, 0, 2, 20)})};
   candidates.crossing[0].positions[1] = forest->GetView()->GetPositions(std::array{SiteId(4)})[0];
   EXPECT_THAT([&] { PlanDelta(*forest->GetView(), cuts, candidates); },
@@ -201,9 +201,9 @@ TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUse) {
   PutPath(400);
   int64_t cost = 10;
   const auto count_epochs_until_rebuild = [&] {
-    const BaseTree* base = forest->GetView()->GetIndexedTree().base.get();
+    const BaseTree* base = forest->GetView()->tree().base.get();
     size_t epoch_count = 0;
-    for (; forest->GetView()->GetIndexedTree().base.get() == base; ++epoch_count) {
+    for (; forest->GetView()->tree().base.get() == base; ++epoch_count) {
       RunEpoch({Update::MakeReprice(LinkId(epoch_count), Cost::FromDecimal(--cost))});
       if (const std::optional<BackgroundJob> job = forest->StartCompaction()) {
         job->run();
@@ -236,7 +236,7 @@ TEST_F(ForestTest, MergesTheLayersAboveARebuildBeforeOrAfterItFinishes) {
     const std::array jobs = {put_links_until_job(true), put_links_until_job(false)};
     jobs[first_index].finish();
     jobs[1 - first_index].finish();
-    EXPECT_EQ(forest->GetView()->GetIndexedTree().layers.size(), 1U);
+    EXPECT_EQ(forest->GetView()->tree().layers.size(), 1U);
     EXPECT_EQ(ReadSortedLinks(*forest->GetView()), model.tree());
   }
 }
@@ -268,13 +268,13 @@ TEST_F(ForestTest, RejectsDamagedCheckpoints) {
 TEST_F(ForestTest, BoundsLayersWithoutBackgroundJobs) {
   PutPath(400);
   size_t max_layer_count = 0;
-  const auto first_base = forest->GetView()->GetIndexedTree().base;
+  const auto first_base = forest->GetView()->tree().base;
   for (uint64_t id = 0; id < 600; ++id) {
     PutLinks({MakeLink(1000 + id, id % 400, id * 7 % 400, -static_cast<int64_t>(id))});
-    max_layer_count = std::max(max_layer_count, forest->GetView()->GetIndexedTree().layers.size());
+    max_layer_count = std::max(max_layer_count, forest->GetView()->tree().layers.size());
   }
   EXPECT_THAT(max_layer_count, testing::AllOf(testing::Ge(2U), testing::Le(6U)));
-  EXPECT_NE(forest->GetView()->GetIndexedTree().base, first_base);
+  EXPECT_NE(forest->GetView()->tree().base, first_base);
 }
 
 TEST_F(ForestTest, SmallEpochAfterBurstSharesTheLargeLayer) {
@@ -286,9 +286,9 @@ TEST_F(ForestTest, SmallEpochAfterBurstSharesTheLargeLayer) {
     }
     RunEpoch(burst);
   }
-  const auto large_layer = forest->GetView()->GetIndexedTree().layers.back();
+  const auto large_layer = forest->GetView()->tree().layers.back();
   PutLinks({MakeLink(9000, 1, 9000, 1)});
-  EXPECT_THAT(forest->GetView()->GetIndexedTree().layers, testing::Contains(large_layer));
+  EXPECT_THAT(forest->GetView()->tree().layers, testing::Contains(large_layer));
 }
 
 TEST_F(ForestTest, RunsOneJobAtATimeWhichMayOutliveTheForest) {
@@ -310,7 +310,7 @@ TEST_F(ForestTest, InstallsConcurrentJobUnderLaterEpochs) {
   PutLinks({MakeLink(100, 3, 20, 1)});
   worker.join();
   job->finish();
-  EXPECT_EQ(forest->GetView()->GetIndexedTree().base->nodes().size(), 32U);
+  EXPECT_EQ(forest->GetView()->tree().base->nodes().size(), 32U);
   EXPECT_EQ(FindPathMax(*forest->GetView(), 3, 20).link, MakeLink(100, 3, 20, 1));
   EXPECT_EQ(ReadSortedLinks(*forest->GetView()), model.tree());
 }

@@ -54,7 +54,7 @@ Outcome RunEpochs(size_t thread_count) {
     std::ranges::copy(forest.GetView()->AnswerQueries(queries).results,
                       std::back_inserter(answers));
     for (const TourPosition position :
-         FindEndPositions(forest.GetView()->GetIndexedTree(), links)) {
+         FindEndPositions(forest.GetView()->tree(), links)) {
       position_hash = MixBits(position_hash + position.value);
     }
   }
