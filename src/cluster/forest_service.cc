@@ -154,11 +154,13 @@ void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMess
 
 MemoryReserve ForestService::GetMemoryReserve() const {
   if (!components_) return {};
-  // A rebuild holds two bases and the layers, and so does the replay of its epochs after a restart.
   const ForestReplica& replica = components_->replica;
   const uint64_t site_count = replica.CountSites();
+  // An open run builds its tree beside the committed one.
+  const uint64_t stored_count =
+      replica.view()->GetSummary().site_count + replica.bulk_follower().GetSiteCount();
   // After a bulk run the history is empty, and the graph must not take its memory.
-  return {kMemoryBytesPerSite * site_count + replica.history().GetUnusedBytes(site_count) +
+  return {kMemoryBytesPerSite * stored_count + replica.history().GetUnusedBytes(site_count) +
           GetEpochReserveBytes(ServiceKind::kForest, runtime().GetMemoryLimitBytes())};
 }
 
@@ -174,8 +176,7 @@ void ForestService::LimitSiteCount(wire::ServiceReport& report) const {
 void ForestService::FillReport(wire::ServiceReport& report) {
   if (!checkpointer_) return;
   // The steps of a recovery have their own timeouts, or compute for long without a measurable unit.
-  if (!components_ || components_->replica.pipeline().IsAwaitingRebuild())
-    checkpointer_->RecordProgress();
+  if (!components_) checkpointer_->RecordProgress();
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;
   LimitSiteCount(report);

@@ -48,13 +48,13 @@ enum class Lane : uint8_t {
   kUrgentDisk,     // Log appends.
   kBulkDisk,       // Checkpoints and catch-up reads.
   kCompute,        // Compaction, at a lower scheduling priority.
-  kSecondCompute,  // Short compactions during a long one, at the same lower priority.
+  kSecondCompute,  // Batches of queries, at the same lower priority.
   kQuery,          // Lookups in slot snapshots, at the same lower priority.
   kQueryStep,      // The origin's steps of slot queries, at the same lower priority.
   kSlotTask,       // Searches in slot snapshots, at the same lower priority.
   kExport,         // The pages of exports, at the same lower priority.
   kLongPath,       // Tree paths that would delay the work of kQuery, at the same lower priority.
-  kIndex,          // The last epoch's path index or the log's snapshot, at the service's priority.
+  kIndex,          // The log's snapshots, at the service's priority.
   kEpoch,          // The stages of an epoch, at the priority of the service.
   kRouting,        // Encoding for the shards or the log, at the priority of the service.
   kLabel,          // The labels of loading slots, at the priority of the service.

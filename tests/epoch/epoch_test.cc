@@ -22,25 +22,19 @@ struct Scenario {
   int seed_count;
 };
 
-// A forest whose background jobs take `job_delay_epochs`; 0 means that they never start.
+// A forest that applies and discards `discarded_count` copies of the epoch's delta or of an empty
+// one before each delta, as after a change of the coordinator.
 struct Replica {
-  int job_delay_epochs = 0;
+  int discarded_count = 0;
   std::unique_ptr<Forest> forest = std::make_unique<Forest>();
-  std::multimap<int, BackgroundJob> jobs;  // By the epoch at which they finish.
-  int epoch_count = 0;
 
-  void AdvanceCompaction() {
-    if (job_delay_epochs == 0) return;
-    if (std::optional<BackgroundJob> job = forest->StartCompaction()) {
-      // A job beside a rebuild may finish before or after it.
-      const int delay_epochs = jobs.empty() ? job_delay_epochs : 1 + epoch_count % 3;
-      jobs.emplace(epoch_count + delay_epochs, *std::move(job));
+  AppliedDelta ApplyDelta(const std::string& delta, Version version) {
+    const std::shared_ptr<const ForestView> view = forest->GetView();
+    for (int index = 0; index < discarded_count; ++index) {
+      forest->ApplyDelta(index == 1 ? PlanDelta(*view, FindCuts(*view, {}), {}) : delta, version);
+      forest = std::make_unique<Forest>(view);
     }
-    ++epoch_count;
-    while (const auto entry = jobs.extract(epoch_count)) {
-      entry.mapped().run();
-      entry.mapped().finish();
-    }
+    return forest->ApplyDelta(delta, version);
   }
 };
 
@@ -48,7 +42,7 @@ class EpochHarness {
  public:
   EpochHarness(const Scenario& scenario, SearchMode mode, uint64_t seed)
       : mode_(mode), generator_(scenario.graph, seed), stores_(scenario.shard_count) {
-    for (const int job_delay_epochs : {0, 1, 4, 25}) replicas_.push_back({job_delay_epochs});
+    for (const int discarded_count : {0, 0, 1, 3}) replicas_.push_back({discarded_count});
   }
 
   void RunEpochs(const Scenario& scenario) {
@@ -60,7 +54,7 @@ class EpochHarness {
       RunEpoch(generator_.DrawUpdates(model_, generator_.DrawBelow(size_limit)));
       if (generator_.DrawBelow(30) == 0) {
         Replica& replica = replicas_[1 + generator_.DrawBelow(replicas_.size() - 1)];
-        replica = {replica.job_delay_epochs, RestoreCheckpoint(WriteCheckpoint(*DrawView()))};
+        replica = {replica.discarded_count, RestoreCheckpoint(WriteCheckpoint(*DrawView()))};
       }
     }
   }
@@ -108,10 +102,7 @@ class EpochHarness {
     version_ = version_ + updates.size();
 
     AppliedDelta applied;
-    for (Replica& replica : replicas_) {
-      applied = replica.forest->ApplyDelta(delta, version_);
-      replica.AdvanceCompaction();
-    }
+    for (Replica& replica : replicas_) applied = replica.ApplyDelta(delta, version_);
     CommitToStores(updates, applied.splice);
     CheckReplicas();
     CheckSplice(*old_view, applied.splice);

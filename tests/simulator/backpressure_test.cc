@@ -106,7 +106,7 @@ TEST(BackpressureTest, ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull) {
     });
   };
   const std::optional<ExportCursor> old_cursor = read_page(std::nullopt)->next;
-  scenario.CommitRandomRequests(200);  // Their changes outnumber the sites, which forces a rebuild.
+  scenario.CommitRandomRequests(200);  // They replace every chunk of the old view.
   scenario.world().RunFor(10s);
   const std::optional<ExportCursor> current_cursor = read_page(std::nullopt)->next;
   ASSERT_TRUE(old_cursor && current_cursor);

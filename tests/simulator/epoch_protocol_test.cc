@@ -131,25 +131,25 @@ TEST(EpochProtocolTest, SuccessorReplacesARestartedCoordinatorThatIsNotCurrent) 
   scenario.cluster().SetMessageFilter(nullptr);
 }
 
-TEST(EpochProtocolTest, IdleReplicaPublishesItsRebuiltBaseAndFreesTheOldOne) {
+TEST(EpochProtocolTest, IdleReplicaReleasesItsOldViews) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
-  const auto get_tree = [&] {
-    const auto read_tree = [&](Node& node, const Callback<LayeredTree>& callback) {
-      callback(node.published_view()
-                   .GetView(scenario.GetMachine(kFirstForest).GetTime())
-                   ->GetIndexedTree());
+  using WeakView = std::weak_ptr<const ForestView>;
+  const auto get_view = [&] {
+    const auto read_view = [&](Node& node, const Callback<WeakView>& callback) {
+      callback(
+          WeakView(node.published_view().GetView(scenario.GetMachine(kFirstForest).GetTime())));
     };
-    return *scenario.Await<LayeredTree>([&](auto callback) {
-      scenario.cluster().Call<LayeredTree>(kFirstForest, read_tree, std::move(callback));
+    return *scenario.Await<WeakView>([&](auto callback) {
+      scenario.cluster().Call<WeakView>(kFirstForest, read_view, std::move(callback));
     });
   };
-  scenario.CommitUpdates({Update::MakePut({LinkId(1234), SiteId(1234), SiteId(1235), Cost()})});
   scenario.world().RunFor(1s);
-  ASSERT_EQ(get_tree().layers.size(), 1);
-  const std::weak_ptr<const BaseTree> old_base = get_tree().base;
-  scenario.world().RunFor(5s);
-  EXPECT_EQ(get_tree().layers.size(), 0);
-  EXPECT_TRUE(old_base.expired());
+  const WeakView old_view = get_view();
+  ASSERT_FALSE(old_view.expired());
+  scenario.CommitUpdates({Update::MakePut({LinkId(1234), SiteId(1234), SiteId(1235), Cost()})});
+  scenario.world().RunFor(6s);
+  EXPECT_TRUE(old_view.expired());
+  EXPECT_FALSE(get_view().expired());
 }
 
 TEST(EpochProtocolTest, PausedCoordinatorOfLargeEpochIsReplacedSoon) {

@@ -225,7 +225,7 @@ TEST(PutLimitTest, ForestAtItsSiteLimitRefusesPuts) {
   EXPECT_TRUE(scenario.WriteOnce(0, MakePuts(2000, 1, 1)));
 }
 
-TEST(ReplayMemoryTest, ForestWaitsForAnOverdueRebuild) {
+TEST(ReplayMemoryTest, ForestReplaysWithoutBackgroundJobs) {
   Scenario scenario(MakeConfig());
   Version version;
   for (uint64_t index = 1; index <= 12; ++index) {
@@ -247,11 +247,10 @@ TEST(ReplayMemoryTest, ForestWaitsForAnOverdueRebuild) {
   });
   Machine& forest = scenario.GetMachine(kForest);
   forest.Crash();
-  // A delay of the lanes that apply the deltas would slow the replay without any wait.
   for (const Lane lane : {Lane::kCompute, Lane::kSecondCompute}) forest.SetMaxLaneDelay(lane, 2s);
   forest.Start();
   scenario.WaitUntil("the log is replayed", [&] { return end_time.has_value(); }, 100s);
-  EXPECT_GT(*end_time - *start_time, 2s);
+  EXPECT_LT(*end_time - *start_time, 2s);
 
   for (const Lane lane : {Lane::kCompute, Lane::kSecondCompute}) forest.SetMaxLaneDelay(lane, 1ms);
   scenario.WaitUntilHealthy();

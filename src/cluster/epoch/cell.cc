@@ -59,7 +59,6 @@ void Cell::HandleProgress() {
 }
 
 void Cell::ChangeBase(std::shared_ptr<const ForestView> base) {
-  // A compaction replaces a view by an equal one.
   const bool is_equal = base && base_ ? HasBase(MakeAttemptId(*base, {}), *base_) : base == base_;
   if (base_ && !is_equal) AnnounceShards();
   base_ = std::move(base);

@@ -9,12 +9,11 @@
 namespace spantree {
 namespace {
 
-constexpr Duration kIdleCompactionDelay = std::chrono::seconds(3);
 // The longest step of a slot's load for which splices are retained.
 constexpr Duration kSpliceRetentionTimeout = std::chrono::seconds(60);
 // A replica that is further behind reads the deltas from the log.
 constexpr size_t kMaxProposalCount = 2;
-// A delta takes three jobs in sequence. On a busy machine their scheduling takes longer than small
+// A delta takes two jobs in sequence. On a busy machine their scheduling takes longer than small
 // epochs take to commit, so a replica that is behind applies several small deltas in one job.
 constexpr size_t kReplayBatchSize = 8;
 constexpr size_t kMaxBatchedDeltaBytes = 64 << 10;
@@ -53,11 +52,7 @@ DeltaPipeline::DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest,
 
 void DeltaPipeline::ReplaceForest(std::unique_ptr<Forest> forest) {
   pending_lifetime_.Renew();
-  forest_.emplace(runtime_, std::move(forest), [this] {
-    // The old view would keep a replaced base in memory.
-    const bool is_applied = state_.pending && state_.pending->view;
-    (is_applied ? state_.pending->view : state_.view) = forest_->GetView();
-  });
+  forest_ = std::move(forest);
 }
 
 void DeltaPipeline::AddRecords(std::vector<UpdateRecord> updates, std::vector<DeltaRecord> deltas) {
@@ -132,10 +127,10 @@ void DeltaPipeline::PublishEpoch() {
   state_.view = std::move(pending.view);
   state_.last_coordinator = committed_deltas_.front()->coordinator;
   committed_deltas_.pop_front();
-  publication_time_ = runtime_.GetTime();
-  commit_wait_duration_ += publication_time_ - encoding_end_time_;
-  state_.history.SetSpliceRetention(publication_time_ < retention_end_time_);
-  state_.history.AddEpoch(*state_.view, *std::move(pending.encoded), publication_time_);
+  const TimePoint now = runtime_.GetTime();
+  commit_wait_duration_ += now - encoding_end_time_;
+  state_.history.SetSpliceRetention(now < retention_end_time_);
+  state_.history.AddEpoch(*state_.view, *std::move(pending.encoded), now);
 }
 
 void DeltaPipeline::StartNextDelta() {
@@ -170,9 +165,12 @@ void DeltaPipeline::ApplyPendingDelta() {
         pending_lifetime_.Guard([this, encoded] { FinishPendingEpoch(std::move(*encoded)); }));
     AdvanceState();
   };
-  forest_->ModifyForest([&runtime = runtime_, applied, delta = state_.pending->delta](
-                            Forest& forest) { *applied = ApplyDelta(runtime, *delta, forest); },
-                        is_replaying_, encode_epoch);
+  runtime_.RunInBackground(
+      Lane::kEpoch,
+      [&runtime = runtime_, forest = forest_, applied, delta = state_.pending->delta] {
+        *applied = ApplyDelta(runtime, *delta, *forest);
+      },
+      pending_lifetime_.Guard(encode_epoch));
 }
 
 bool DeltaPipeline::CanReplayBatch() const {
@@ -194,17 +192,16 @@ void DeltaPipeline::ReplayBatch() {
   for (const auto& delta : committed_deltas_ | std::views::take(kReplayBatchSize)) {
     batch->epochs.push_back({.delta = delta, .is_committed = true});
   }
-  forest_->ModifyForest(
-      [&runtime = runtime_, batch](Forest& forest) {
+  runtime_.RunInBackground(
+      Lane::kEpoch, [&runtime = runtime_, forest = forest_, batch] {
         for (PendingEpoch& epoch : batch->epochs) {
-          const AppliedDelta applied = ApplyDelta(runtime, *epoch.delta, forest);
-          epoch.view = forest.GetView();
+          const AppliedDelta applied = ApplyDelta(runtime, *epoch.delta, *forest);
+          epoch.view = forest->GetView();
           epoch.encoded = EncodeEpoch(&applied.splice, applied.change);
           batch->tree_change_count += CountTreeChanges(applied);
         }
       },
-      is_replaying_,
-      [this, batch, start_time = runtime_.GetTime()] {
+      pending_lifetime_.Guard([this, batch, start_time = runtime_.GetTime()] {
         encoding_end_time_ = runtime_.GetTime();
         RecordApplyTime(batch->tree_change_count, encoding_end_time_ - start_time);
         for (PendingEpoch& epoch : batch->epochs) {
@@ -212,7 +209,7 @@ void DeltaPipeline::ReplayBatch() {
           PublishEpoch();
         }
         AdvanceState();
-      });
+      }));
 }
 
 void DeltaPipeline::RecordApplyTime(uint64_t change_count, Duration duration) {
@@ -243,11 +240,6 @@ void DeltaPipeline::FinishPendingEpoch(EncodedEpoch encoded) {
 
 void DeltaPipeline::RetainSplices() {
   retention_end_time_ = runtime_.GetTime() + kSpliceRetentionTimeout;
-}
-
-void DeltaPipeline::StartCompactionIfDue(bool may_be_idle) {
-  forest_->StartCompactionIfDue(may_be_idle &&
-                                runtime_.GetTime() - publication_time_ > kIdleCompactionDelay);
 }
 
 void DeltaPipeline::FillReport(wire::ServiceReport& report) const {

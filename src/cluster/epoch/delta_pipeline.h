@@ -7,7 +7,9 @@
 
 #include "cluster/epoch/apply_speed.h"
 #include "cluster/epoch/forest_state.h"
-#include "cluster/epoch/maintained_forest.h"
+#include "forest/forest.h"
+#include "io/lifetime.h"
+#include "io/runtime.h"
 
 namespace spantree {
 
@@ -38,16 +40,8 @@ class DeltaPipeline {
   // Continues with a committed forest to which no splice leads. Requires an empty queue.
   void RestartHistory(std::unique_ptr<Forest> forest, NodeId coordinator);
 
-  // A replay is faster than the epochs were. If it outran the rebuilds of the base, a forest that
-  // fitted into the node's memory could exceed it at every start. So deltas wait for an overdue
-  // rebuild until this call.
-  void FinishReplay() { is_replaying_ = false; }
-  bool IsAwaitingRebuild() const { return forest_->IsAwaitingRebuild(); }
-
   // A slot is loading, so the history retains more splices for a while.
   void RetainSplices();
-  // With `may_be_idle`, a forest without recent epochs is compacted further.
-  void StartCompactionIfDue(bool may_be_idle);
   void FillReport(wire::ServiceReport& report) const;
 
  private:
@@ -67,15 +61,14 @@ class DeltaPipeline {
   const ClusterOptions& options_;
   const Task on_progress_;
   ForestState state_;
-  std::optional<MaintainedForest> forest_;  // Always set. At the pending epoch, if there is one.
+  // At the pending epoch, if there is one. Lane::kEpoch has it while it applies that delta.
+  std::shared_ptr<Forest> forest_;
   std::deque<std::shared_ptr<const DeltaRecord>> committed_deltas_;
   std::map<Epoch, wire::DeltaProposal> proposals_;  // By base epoch.
   std::optional<wire::AttemptId>
       latest_attempt_;  // Of the highest base that is known to be committed.
-  bool is_replaying_ = true;
   TimePoint retention_end_time_ = TimePoint::min();
   TimePoint encoding_end_time_;  // Of the pending epoch.
-  TimePoint publication_time_;
   uint64_t tree_change_count_ = 0;
   uint64_t prepared_count_ = 0;
   uint64_t confirmed_count_ = 0;

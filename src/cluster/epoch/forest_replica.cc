@@ -108,11 +108,9 @@ void ForestReplica::HandleProgress() {
   if (!is_reading_ && pipeline_.GetQueueLength() <= 1) ReadLog();
   if (!has_caught_up_ && !is_behind_ && view()->GetEpoch() >= start_bounds_.last_epoch) {
     has_caught_up_ = true;
-    pipeline_.FinishReplay();
     LogInfo(member_.runtime(), "serving at version {}", view()->GetVersion());
   }
   listener_.on_progress();
-  pipeline_.StartCompactionIfDue(/*may_be_idle=*/bulk_follower_.GetSiteCount() == 0);
   WriteCheckpointIfDue();
 }
 

@@ -23,6 +23,7 @@ class ForestReplica {
   const std::shared_ptr<const ForestView>& view() const { return pipeline_.state().view; }
   const EpochHistory& history() const { return pipeline_.state().history; }
   BulkFollower& bulk_follower() { return bulk_follower_; }
+  const BulkFollower& bulk_follower() const { return bulk_follower_; }
   DeltaPipeline& pipeline() { return pipeline_; }
 
   // Caught up since start-up. A read also needs a lease (PublishedView).

@@ -142,9 +142,7 @@ void QueryRunner::ChooseView() {
     if (!replica) return CompleteQuery(replica.error());
     step_context_.view = replica->view;
     step_context_.epochs = replica->epochs;
-    views_.WaitForIndex(replica->view, lifetime_.Guard([this] {
-      RunStep([steps = steps_, context = step_context_] { return steps->StartQuery(context); });
-    }));
+    RunStep([steps = steps_, context = step_context_] { return steps->StartQuery(context); });
   }));
 }
 

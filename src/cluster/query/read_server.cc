@@ -1,5 +1,6 @@
 #include "cluster/query/read_server.h"
 
+#include "cluster/topology/sizing.h"
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
 #include "forest/tree_path.h"
@@ -65,6 +66,17 @@ wire::ClusterMessage ReadExportPage(const ForestView& view, uint64_t offset,
   return answer;
 }
 
+// Whether the node lacks the memory to keep `view` beside `newest_view`, which may be null.
+bool ExceedsFreeMemory(const ForestView& view, const ForestView* newest_view,
+                       const QueryContext& context) {
+  if (newest_view == nullptr || !view.SharesMemoryWith(*newest_view)) return context.IsMemoryFull();
+  // The forest keeps its peak memory, so the export must end before the node is full.
+  const uint64_t retained_bytes = view.GetRetainedBytes();
+  return view.tree() != newest_view->tree() &&
+         retained_bytes > kRetainedBytesPerSite * newest_view->GetSummary().site_count &&
+         std::cmp_less(context.MeasureFreeBytes(), retained_bytes / 4);
+}
+
 }  // namespace
 
 void ForestReadServer::HandleRequest(const Caller& caller, wire::ForestRequest request) {
@@ -92,10 +104,7 @@ void ForestReadServer::AnswerRequest(const Caller& caller, wire::ForestRequest r
   } else if (request.has_link_selection()) {
     analysis_server_.SelectLinks(caller, request);
   } else if (request.analysis().has_path()) {
-    const auto query = std::get<PathQuery>(DecodeAnalysisQuery(request.analysis()));
-    views_.WaitForIndex(replica->view, [this, caller, view = replica->view, query] {
-      AnswerPath(caller, view, query);
-    });
+    AnswerPath(caller, replica->view, std::get<PathQuery>(DecodeAnalysisQuery(request.analysis())));
   } else if (request.has_analysis()) {
     analysis_server_.HandleRequest(caller, request);
   } else if (request.has_changes_from_version()) {
@@ -122,14 +131,7 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
                                      wire::ForestRequest request) {
   const size_t byte_count = request.queries().size();
   if (byte_count < kMinBulkQueryBytes) {
-    std::vector<Query> queries = DecodeQueries(request.queries());
-    if (const SharedView ready_view = views_.published_view().FindReadyView(
-            queries, Version(request.min_version()), context_.runtime.GetTime())) {
-      return context_.SendAnswer(caller, EncodeAnswers(*ready_view, queries));
-    }
-    return views_.WaitForIndex(view, [this, caller, view, queries = std::move(queries)] {
-      context_.SendAnswer(caller, EncodeAnswers(*view, queries));
-    });
+    return context_.SendAnswer(caller, EncodeAnswers(*view, DecodeQueries(request.queries())));
   }
   if (pending_query_bytes_ >= kMaxPendingQueryBytes) {
     return context_.SendAnswer(caller, MakeOverloadError(fmt::format("{} bytes of pending queries",
@@ -137,7 +139,6 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
   }
   pending_query_bytes_ += byte_count;
   const auto queries = std::make_shared<const std::string>(std::move(*request.mutable_queries()));
-  views_.WaitForIndex(view, [this, caller, view, queries] {
     context_.ComputeOnLane(
         Lane::kSecondCompute,
         [view, queries] { return EncodeAnswers(*view, DecodeQueries(*queries)); },
@@ -145,7 +146,6 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
           pending_query_bytes_ -= queries->size();
           context_.SendAnswer(caller, std::move(answer));
         });
-  });
 }
 
 void ForestReadServer::AnswerPath(const Caller& caller, const SharedView& view,
@@ -257,7 +257,7 @@ void ForestReadServer::ScheduleExportExpiry() {
     // Otherwise a slow or abandoned export would make the cluster refuse puts.
     const SharedView view = views_.published_view().GetReplica().view;
     std::erase_if(exports_, [&](const auto& entry) {
-      return (!view || !entry.second.view->SharesBaseWith(*view)) && context_.IsMemoryFull();
+      return ExceedsFreeMemory(*entry.second.view, view.get(), context_);
     });
     ScheduleExportExpiry();
   });

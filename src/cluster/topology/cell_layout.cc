@@ -28,8 +28,7 @@ size_t CountRequiredCells(const wire::Placement& placement, const ClusterOptions
                           kMinCellCount);
 }
 
-// The candidates without shards. They follow the cells in the order of the home nodes. Such a
-// coordinator compacts while the cells work, and they compact while it plans.
+// The candidates without shards. They follow the cells in the order of the home nodes.
 size_t CountDedicatedCandidates(const wire::Placement& placement, const ClusterOptions& options) {
   // A parent in the routing tree has too many peers to coordinate, even after a failure.
   if (GetTreeDepth(placement, options) > 1) return 4;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kProcessMemoryBytes = 256 << 20;
 constexpr uint64_t kLogMemoryBytes = 256 << 20;
-// With slack for the history, and for the layers that accumulate under overload.
+// With slack for the history, and for the chunks that exports and checkpoints retain.
 constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerSite + 56;
 // The checkpoint and its successor.
 constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;

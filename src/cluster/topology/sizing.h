@@ -11,14 +11,15 @@
 namespace spantree {
 
 // What a replica reports as its memory, which a node must have free to receive it.
-inline constexpr uint64_t kMemoryBytesPerSite = 200;  // Without the history.
+inline constexpr uint64_t kMemoryBytesPerSite = 128;  // Without the history.
+inline constexpr uint64_t kRetainedBytesPerSite = 16;  // The part of that for older views.
 inline constexpr uint64_t kMemoryBytesPerLink = 100;
 // The large arrays of an indexed link store with its pending splices, and what its compaction adds.
 inline constexpr uint64_t kArrayBytesPerLink = 74;
 inline constexpr uint64_t kCompactionBytesPerLink = 54;
 inline constexpr uint64_t kCheckpointBytesPerSite = 64;
 // What a forest node needs during an ordinary epoch, for each put between two new sites.
-inline constexpr uint64_t kEpochBytesPerPut = 600;
+inline constexpr uint64_t kEpochBytesPerPut = 744;
 // What a node with all roles needs for the largest request of such puts.
 inline constexpr uint64_t kMaxRequestMemoryBytes =
     kMaxUpdatesPerRequest * (kEpochBytesPerPut + 2 * kMemoryBytesPerSite + kMemoryBytesPerLink);
