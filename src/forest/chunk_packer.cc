@@ -4,7 +4,7 @@ namespace spantree {
 namespace {
 
 constexpr int kMinChunkSize = Chunk::kCapacity / 2;
-constexpr size_t kMinGroupSize = Group::kCapacity / 2;
+constexpr int kMinGroupSize = Group::kCapacity / 2;
 constexpr size_t kPlacementBatchSize = 2048;
 
 // Calls visit(first, size) for the fewest parts of at most `capacity`, of nearly equal sizes.
@@ -19,26 +19,54 @@ void DivideEvenly(int total_count, int capacity, Visit visit) {
 
 }  // namespace
 
-GroupSummary WriteGroup(std::span<const ChunkSummary> chunks, uint32_t index, uint32_t id,
+void ChunkList::AddChunk(uint32_t index, uint32_t id, int token_count, UnmatchedCounts unmatched) {
+  indexes[count] = index;
+  ids[count] = id;
+  token_counts[count] = static_cast<int16_t>(token_count);
+  closer_counts[count] = static_cast<int16_t>(unmatched.closer_count);
+  depth_changes[count++] = static_cast<int16_t>(unmatched.GetDepthChange());
+}
+
+void ChunkList::AddLanes(const Group& group, int begin, int end,
+                         const Group::Lanes<int16_t>& flip_counts) {
+  for (int lane = begin, next = count; lane < end; ++lane, ++next) {
+    indexes[next] = group.chunk_indexes[lane];
+    ids[next] = group.chunk_ids[lane];
+    token_counts[next] = static_cast<int16_t>(group.GetChunkSize(lane));
+    closer_counts[next] = static_cast<int16_t>(group.GetCloserCount(lane) + flip_counts[lane]);
+    depth_changes[next] =
+        static_cast<int16_t>(group.depths[lane + 1] - group.depths[lane] - 2 * flip_counts[lane]);
+  }
+  count += end - begin;
+}
+
+GroupSummary WriteGroup(const ChunkList& chunks, int first, int count, uint32_t index, uint32_t id,
                         Sequence sequence, TourStore& store) {
   Group& group = store.groups[index];
-  group = {.birth = sequence, .chunk_count = static_cast<int32_t>(chunks.size())};
-  int position = 0;
-  int depth = 0;
-  int min_depth = 0;
-  for (size_t lane = 0; lane <= Group::kCapacity; ++lane) {
-    group.starts[lane] = static_cast<int16_t>(position);
-    group.depths[lane] = static_cast<int16_t>(depth);
-    group.min_depths[lane] = INT16_MAX;
-    if (lane >= chunks.size()) continue;
-    const auto& [chunk_index, chunk_id, token_count, unmatched] = chunks[lane];
-    group.min_depths[lane] = static_cast<int16_t>(depth - unmatched.closer_count);
-    group.chunk_indexes[lane] = chunk_index;
-    group.chunk_ids[lane] = chunk_id;
-    min_depth = std::min(min_depth, depth - unmatched.closer_count);
-    position += token_count;
-    depth += unmatched.GetDepthChange();
+  group.birth = sequence;
+  group.chunk_count = count;
+  for (AscentMaxima& maxima : group.maxima) maxima.state = AscentMaxima::kEmpty;
+  std::memcpy(&group.chunk_indexes, &chunks.indexes[first], sizeof(group.chunk_indexes));
+  std::memcpy(&group.chunk_ids, &chunks.ids[first], sizeof(group.chunk_ids));
+  int16_t position = 0;
+  int16_t depth = 0;
+  int16_t min_depth = 0;
+  for (int lane = 0; lane < count; ++lane) {
+    group.starts[lane] = position;
+    group.depths[lane] = depth;
+    group.min_depths[lane] = static_cast<int16_t>(depth - chunks.closer_counts[first + lane]);
+    min_depth = std::min(min_depth, group.min_depths[lane]);
+    position = static_cast<int16_t>(position + chunks.token_counts[first + lane]);
+    depth = static_cast<int16_t>(depth + chunks.depth_changes[first + lane]);
   }
+  for (int16_t lane = 0; lane <= Group::kCapacity; ++lane) {
+    const bool is_used = lane < static_cast<int16_t>(count);
+    group.starts[lane] = is_used ? group.starts[lane] : position;
+    group.depths[lane] = is_used ? group.depths[lane] : depth;
+    group.min_depths[lane] = is_used ? group.min_depths[lane] : INT16_MAX;
+  }
+  std::fill(group.chunk_indexes.begin() + count, group.chunk_indexes.end(), 0);
+  std::fill(group.chunk_ids.begin() + count, group.chunk_ids.end(), 0);
   return {index, id, static_cast<uint16_t>(position), static_cast<uint16_t>(-min_depth),
           static_cast<uint16_t>(depth - min_depth)};
 }
@@ -51,15 +79,6 @@ IdAssigner::IdAssigner(IndexPool<Container>& containers, IndexPool<Move>& moves,
       written_moves_(written_moves),
       id_allocator_(containers),
       move_allocator_(moves) {}
-
-void IdAssigner::AddMembers(MemberSource source, uint32_t count) {
-  if (!runs_.empty() && runs_.back().source == source) {
-    runs_.back().count += count;
-  } else {
-    PrefetchLine(&containers_[source.id]);
-    runs_.push_back({source, count});
-  }
-}
 
 // At most one container gets more than half of a source's members, so tasks need not coordinate.
 uint32_t IdAssigner::ChooseId(std::span<const Run> runs) {
@@ -131,14 +150,14 @@ void ChunkPacker::AppendTokens(const uint8_t* tags, std::span<const Token> token
   std::ranges::copy(tokens, &tokens_[token_count_]);
   token_count_ += static_cast<int>(tokens.size());
   chunk_ids_.AddMembers(source, tokens.size());
-  if (token_count_ > (kMaxPendingContainerCount - 1) * Chunk::kCapacity) WriteChunks();
+  if (token_count_ > kMaxTokenCount) WriteChunks();
 }
 
 void ChunkPacker::AppendToken(Token token, TokenKind kind) {
   tags_[token_count_] = MakeTag(GetReference(token), kind);
   tokens_[token_count_++] = token;
   chunk_ids_.AddMembers({}, 1);
-  if (token_count_ > (kMaxPendingContainerCount - 1) * Chunk::kCapacity) WriteChunks();
+  if (token_count_ > kMaxTokenCount) WriteChunks();
 }
 
 bool ChunkPacker::TryEndChunk() {
@@ -148,14 +167,21 @@ bool ChunkPacker::TryEndChunk() {
 
 bool ChunkPacker::TryEndGroup() {
   if (!TryEndChunk()) return false;
-  if (chunks_.size() >= kMinGroupSize) WriteGroups();
-  return chunks_.empty();
+  if (chunks_.count >= kMinGroupSize) WriteGroups();
+  return chunks_.count == 0;
 }
 
-void ChunkPacker::AppendChunk(const ChunkSummary& chunk, MemberSource source) {
-  chunks_.push_back(chunk);
-  group_ids_.AddMembers(source, 1);
-  if (chunks_.size() > size_t{kMaxPendingContainerCount - 1} * Group::kCapacity) WriteGroups();
+void ChunkPacker::AppendChunks(const Group& group, uint32_t group_id, int begin, int end,
+                               const Group::Lanes<int16_t>& flip_counts) {
+  chunks_.AddLanes(group, begin, end, flip_counts);
+  group_ids_.AddMembers({group_id, static_cast<uint32_t>(group.chunk_count)}, end - begin);
+  if (chunks_.count > kMaxChunkCount) WriteGroups();
+}
+
+void ChunkPacker::AppendGroups(const TourTable& table, uint32_t begin, uint32_t end) {
+  groups_.resize(groups_.size() + end - begin);
+  GroupSummary* next = &groups_[groups_.size() - (end - begin)];
+  for (uint32_t rank = begin; rank < end; ++rank) *next++ = table.GetSummary(rank);
 }
 
 void ChunkPacker::WriteChunks() {
@@ -171,24 +197,23 @@ void ChunkPacker::WriteChunks() {
     for (int i = 0; i < Chunk::kCapacity; ++i) references[i] = GetReference(tokens_[first + i]);
     const uint32_t id = chunk_ids_.AssignId(std::span(references).first(size));
     // A reused id also moves from its last group, because older versions have it there.
-    AppendChunk({index, id, size, unmatched}, {store_.chunk_containers[id].group_id});
+    group_ids_.AddMembers({store_.chunk_containers[id].group_id}, 1);
+    chunks_.AddChunk(index, id, size, unmatched);
   });
+  if (chunks_.count > kMaxChunkCount) WriteGroups();
   if (chunk_ids_.placements().size() >= kPlacementBatchSize) StoreChunkIds();
 }
 
 void ChunkPacker::WriteGroups() {
-  DivideEvenly(static_cast<int>(chunks_.size()), Group::kCapacity, [&](int first, int size) {
-    const std::span chunks(&chunks_[first], size);
-    std::array<uint32_t, Group::kCapacity> chunk_ids;
-    std::ranges::transform(chunks, chunk_ids.begin(), &ChunkSummary::id);
-    const uint32_t id = group_ids_.AssignId(std::span(chunk_ids).first(size));
-    groups_.push_back(WriteGroup(chunks, group_allocator_.AllocateIndex(), id, sequence_, store_));
+  DivideEvenly(std::exchange(chunks_.count, 0), Group::kCapacity, [&](int first, int size) {
+    const uint32_t id = group_ids_.AssignId(std::span(chunks_.ids).subspan(first, size));
+    groups_.push_back(
+        WriteGroup(chunks_, first, size, group_allocator_.AllocateIndex(), id, sequence_, store_));
   });
-  chunks_.clear();
 }
 
 void ChunkPacker::StoreChunkIds() {
-  std::vector<IdAssigner::Placement>& placements = chunk_ids_.placements();
+  UninitializedVector<IdAssigner::Placement>& placements = chunk_ids_.placements();
   std::array<uint32_t*, 64> fields;
   for (size_t first = 0; first < placements.size(); first += fields.size()) {
     const size_t count = std::min(fields.size(), placements.size() - first);
@@ -200,12 +225,11 @@ void ChunkPacker::StoreChunkIds() {
   placements.clear();
 }
 
-std::vector<GroupSummary> ChunkPacker::Finish() {
+GroupList ChunkPacker::Finish() {
   WriteChunks();
   WriteGroups();
   StoreChunkIds();
   for (const auto [chunk_id, group_id] : group_ids_.placements()) {
-    PrefetchLine(&store_.chunk_containers[chunk_id]);
     StoreRelease(store_.chunk_containers[chunk_id].group_id, group_id);
   }
   return std::move(groups_);

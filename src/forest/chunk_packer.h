@@ -7,16 +7,25 @@
 
 namespace spantree {
 
-// A chunk, apart from its position and depth.
-struct ChunkSummary {
-  uint32_t index;
-  uint32_t id;
-  int token_count;
-  UnmatchedCounts unmatched;
+// Chunks in the order of the tour, apart from their positions and depths. The columns let loops
+// over a group's lanes be vectorized.
+struct ChunkList {
+  static constexpr int kCapacity = 5 * (Group::kCapacity + 1);
+
+  void AddChunk(uint32_t index, uint32_t id, int token_count, UnmatchedCounts unmatched);
+  // Adds the lanes [begin, end), with `flip_counts` as in FlipTags.
+  void AddLanes(const Group& group, int begin, int end, const Group::Lanes<int16_t>& flip_counts);
+
+  int count = 0;
+  std::array<uint32_t, kCapacity> indexes{};
+  std::array<uint32_t, kCapacity> ids{};
+  std::array<int16_t, kCapacity> token_counts{};
+  std::array<int16_t, kCapacity> closer_counts{};
+  std::array<int16_t, kCapacity> depth_changes{};
 };
 
-// Fills the group at `index`, which no version has.
-GroupSummary WriteGroup(std::span<const ChunkSummary> chunks, uint32_t index, uint32_t id,
+// Fills the group at `index`, which no version has, with `count` of `chunks` from `first` on.
+GroupSummary WriteGroup(const ChunkList& chunks, int first, int count, uint32_t index, uint32_t id,
                         Sequence sequence, TourStore& store);
 
 // The container from which members come. Id 0 stands for none.
@@ -38,11 +47,20 @@ class IdAssigner {
   IdAssigner(IndexPool<Container>& containers, IndexPool<Move>& moves, Sequence sequence,
              Garbage::Elements& written_moves);
 
-  void AddMembers(MemberSource source, uint32_t count);
+  void AddMembers(MemberSource source, uint32_t count) {
+    if (!runs_.empty() && runs_.back().source == source) {
+      runs_.back().count += count;
+      return;
+    }
+    PrefetchLine(&containers_[source.id]);
+    Run& run = runs_.emplace_back();
+    run.source = source;
+    run.count = count;
+  }
   // Returns the id of the container of the oldest added members, which are `members`.
   uint32_t AssignId(std::span<const uint32_t> members);
   // The caller stores these ids, and clears the list. Their moves are already published.
-  std::vector<Placement>& placements() { return placements_; }
+  UninitializedVector<Placement>& placements() { return placements_; }
 
  private:
   struct Run {
@@ -60,7 +78,7 @@ class IdAssigner {
   IndexAllocator<Container> id_allocator_;
   IndexAllocator<Move> move_allocator_;
   std::vector<Run> runs_;
-  std::vector<Placement> placements_;
+  UninitializedVector<Placement> placements_;
 };
 
 class ChunkPacker {
@@ -75,15 +93,18 @@ class ChunkPacker {
   bool TryEndChunk();
   bool TryEndGroup();
   // These require that result.
-  void AppendChunk(const ChunkSummary& chunk, MemberSource source);
-  void AppendGroup(const GroupSummary& group) { groups_.push_back(group); }
+  void AppendChunks(const Group& group, uint32_t group_id, int begin, int end,
+ const Group::Lanes<int16_t>& flip_counts);
+  void AppendGroups(const TourTable& table, uint32_t begin, uint32_t end);
 
-  std::vector<GroupSummary> Finish();
+  GroupList Finish();
 
  private:
-  // With more pending tokens or chunks than this many containers hold, they are written.
-  static constexpr int kMaxPendingContainerCount = 4;
-  static constexpr int kBufferSize = (kMaxPendingContainerCount + 2) * Chunk::kCapacity;
+  // More pending tokens or chunks than these are written.
+  static constexpr int kMaxTokenCount = 3 * Chunk::kCapacity;
+  static constexpr int kMaxChunkCount = 3 * Group::kCapacity;
+  // A copy always takes a whole chunk's tags.
+  static constexpr int kBufferSize = kMaxTokenCount + 3 * Chunk::kCapacity;
 
   void WriteChunks();
   void WriteGroups();
@@ -98,8 +119,8 @@ class ChunkPacker {
   std::array<uint8_t, kBufferSize> tags_{};
   std::array<Token, kBufferSize> tokens_{};
   int token_count_ = 0;
-  std::vector<ChunkSummary> chunks_;
-  std::vector<GroupSummary> groups_;
+  ChunkList chunks_;
+  GroupList groups_;
 };
 
 }  // namespace spantree

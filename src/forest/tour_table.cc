@@ -11,7 +11,7 @@ std::vector<int32_t> AllocateMinDepths(size_t count) {
 
 }  // namespace
 
-TourTable::TourTable(std::span<const std::vector<GroupSummary>> parts, Garbage garbage,
+TourTable::TourTable(std::span<const GroupList> parts, Garbage garbage,
                      TourStore& store)
     : sequence_(garbage.death),
       site_directory_(store.site_directory),

@@ -15,6 +15,8 @@ struct GroupSummary {
   uint16_t opener_count;
 };
 
+using GroupList = UninitializedVector<GroupSummary>;
+
 class TourTable {
  public:
   static constexpr uint32_t kFanout = 16;
@@ -34,7 +36,7 @@ class TourTable {
   };
 
   // Adds the concatenation of `parts` to `store` as its newest version, garbage.death.
-  TourTable(std::span<const std::vector<GroupSummary>> parts, Garbage garbage, TourStore& store);
+  TourTable(std::span<const GroupList> parts, Garbage garbage, TourStore& store);
   TourTable(const TourTable&) = delete;
   TourTable& operator=(const TourTable&) = delete;
   ~TourTable() { *is_released_ = true; }

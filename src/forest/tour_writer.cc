@@ -94,13 +94,14 @@ UninitializedVector<Piece> OrientPieces(const TourReader& reader,
 
 // Replaces the minimum depth of each of a range's consecutive parts by that part's share of the
 // range's `flip_count`. The reversed links are the unmatched ones nearest to the root, on one side.
-void DistributeFlips(int flip_count, std::span<int> values) {
+template <class Value>
+void DistributeFlips(int flip_count, std::span<Value> values) {
   int depth = std::ranges::min(values) + std::abs(flip_count);
   for (size_t index = 0; index < values.size(); ++index) {
-    int& value = values[flip_count > 0 ? values.size() - 1 - index : index];
+    Value& value = values[flip_count > 0 ? values.size() - 1 - index : index];
     const int count = std::max(depth - value, 0);
     depth -= count;
-    value = flip_count > 0 ? count : -count;
+    value = static_cast<Value>(flip_count > 0 ? count : -count);
   }
 }
 
@@ -148,6 +149,14 @@ class PieceWriter {
     const uint32_t count = std::min<uint32_t>(piece.size, Chunk::kCapacity - piece.first.offset);
     PrefetchBytes(&first_chunk.tokens[piece.first.offset], count * sizeof(Token));
     if (&last_chunk == &first_chunk) return;
+    // A small remainder before the piece absorbs the next chunk or group.
+    const Group& group = reader_.GetGroup(piece.first.rank);
+    if (2 * piece.first.offset > group.GetChunkSize(piece.first.lane)) {
+      reader_.GetChunk(group, piece.first.lane + 1).PrefetchTags();
+    }
+    if (piece.HasWholeGroup() && 2 * piece.first.lane > group.chunk_count) {
+      PrefetchValue(reader_.GetGroup(piece.first.rank + 1));
+    }
     PrefetchBytes(&last_chunk, offsetof(Chunk, tokens) + piece.last.offset * sizeof(Token));
   }
 
@@ -173,28 +182,41 @@ class PieceWriter {
                   flip_counts_.begin());
       flip_counts_.front() = reader_.FindMinDepth(piece.first, head_end);
       flip_counts_.back() = reader_.FindMinDepth(tail_begin, piece.last);
-      DistributeFlips(piece.flip_count, flip_counts_);
+      DistributeFlips(piece.flip_count, std::span(flip_counts_));
     }
     SeekReplacedToken(part == Part::kTail ? tail_begin : piece.first);
     if (part != Part::kTail) {
       WriteGroupPart(piece.first, head_end, flip_counts_.front());
-      bool is_at_border = false;
-      for (uint32_t rank = first_rank + 1; rank < piece.last.rank; ++rank) {
-        const int flip_count = flip_counts_[rank - first_rank];
-        is_at_border = flip_count == 0 &&
-                       next_replaced_->position >= table.GetEntry(rank + 1).start &&
-                       (is_at_border || packer_.TryEndGroup());
-        if (is_at_border) {
-          shared_masks_[rank] = kGroupIsShared;
-          packer_.AppendGroup(table.GetSummary(rank));
-        } else {
-          PrefetchValue(reader_.GetGroup(rank));
-          WriteGroupPart(reader_.GetGroupBorder(rank, kLeft), reader_.GetGroupBorder(rank, kRight),
-                         flip_count);
-        }
-      }
+      WriteWholeGroups(first_rank + 1, std::span(flip_counts_).subspan(1, flip_counts_.size() - 2));
     }
     if (part != Part::kHead) WriteGroupPart(tail_begin, piece.last, flip_counts_.back());
+  }
+
+  // Writes one group per element of `flip_counts`.
+  void WriteWholeGroups(uint32_t first_rank, std::span<const int> flip_counts) {
+    const TourTable& table = reader_.table;
+    const uint32_t end_rank = first_rank + flip_counts.size();
+    const auto find_flipped_rank = [&](uint32_t rank) {
+      while (rank < end_rank && flip_counts[rank - first_rank] == 0) ++rank;
+      if (rank < end_rank) PrefetchValue(reader_.GetGroup(rank));
+      return rank;
+    };
+    for (uint32_t rank = first_rank, flipped_rank = find_flipped_rank(rank); rank < end_rank;) {
+      const uint32_t shared_end = next_replaced_->position < table.GetEntry(flipped_rank).start
+                                      ? table.FindRankAt(next_replaced_->position)
+                                      : flipped_rank;
+      if (rank < shared_end && packer_.TryEndGroup()) {
+        if (shared_end < flipped_rank) PrefetchValue(reader_.GetGroup(shared_end));
+        std::ranges::fill(shared_masks_.subspan(rank, shared_end - rank), kGroupIsShared);
+        packer_.AppendGroups(table, rank, shared_end);
+        rank = shared_end;
+        continue;
+      }
+      if (rank == flipped_rank) flipped_rank = find_flipped_rank(rank + 1);
+      WriteGroupPart(reader_.GetGroupBorder(rank, kLeft), reader_.GetGroupBorder(rank, kRight),
+                     flip_counts[rank - first_rank]);
+      ++rank;
+    }
   }
 
   // Both cursors are in one group.
@@ -202,29 +224,30 @@ class PieceWriter {
     const TourTable::Entry& entry = reader_.table.GetEntry(first.rank);
     const Group& group = reader_.GetGroup(first.rank);
     if (first.lane == 0 && first.offset == 0) packer_.TryEndGroup();
-    Group::Lanes<int> flip_counts{};
-    flip_counts[first.lane] = flip_count;
+    Group::Lanes<int16_t> flip_counts{};
+    flip_counts[first.lane] = static_cast<int16_t>(flip_count);
     if (flip_count != 0 && first.lane != last.lane) {
-      std::ranges::copy(group.min_depths, flip_counts.begin());
-      flip_counts[first.lane] = first.GetMinDepth(kRight) - entry.depth;
-      flip_counts[last.lane] = last.GetMinDepth(kLeft) - entry.depth;
+      flip_counts = group.min_depths;
+      flip_counts[first.lane] = static_cast<int16_t>(first.GetMinDepth(kRight) - entry.depth);
+      flip_counts[last.lane] = static_cast<int16_t>(last.GetMinDepth(kLeft) - entry.depth);
       DistributeFlips(flip_count, std::span(&flip_counts[first.lane], last.lane - first.lane + 1));
     }
+    const int whole_end = last.lane + (last.offset == group.GetChunkSize(last.lane) ? 1 : 0);
     uint32_t shared_lanes = 0;
-    for (int lane = first.lane; lane <= last.lane; ++lane) {
-      const int size = group.GetChunkSize(lane);
+    for (int lane = first.lane; lane <= last.lane;) {
       const int begin = lane == first.lane ? first.offset : 0;
-      const int end = lane == last.lane ? last.offset : size;
-      const uint32_t start = entry.start + group.starts[lane];
-      if (begin == 0 && packer_.TryEndChunk() && end == size &&
-          next_replaced_->position >= start + size) {
-        shared_lanes |= 1U << lane;
-        const UnmatchedCounts unmatched = {group.GetCloserCount(lane) + flip_counts[lane],
-                                           group.GetOpenerCount(lane) - flip_counts[lane]};
-        packer_.AppendChunk({group.chunk_indexes[lane], group.chunk_ids[lane], size, unmatched},
-                            {entry.group_id, static_cast<uint32_t>(group.chunk_count)});
+      const uint32_t replaced_offset = next_replaced_->position - entry.start;
+      const int shared_end = std::cmp_less(replaced_offset, group.starts[whole_end])
+                                 ? group.FindLaneAt(replaced_offset)
+                                 : whole_end;
+      if (begin == 0 && packer_.TryEndChunk() && lane < shared_end) {
+        shared_lanes |= (1U << shared_end) - (1U << lane);
+        packer_.AppendChunks(group, entry.group_id, lane, shared_end, flip_counts);
+        lane = shared_end;
       } else {
-        CopyTokens(group, lane, start, begin, end, flip_counts[lane]);
+        CopyTokens(group, lane, entry.start + group.starts[lane], begin,
+                   lane == last.lane ? last.offset : group.GetChunkSize(lane), flip_counts[lane]);
+        ++lane;
       }
     }
     if (shared_lanes != 0) std::atomic_ref(shared_masks_[first.rank]) |= shared_lanes;
@@ -314,14 +337,14 @@ void ListReplaced(const TourReader& reader, std::span<const uint32_t> shared_mas
 
 }  // namespace
 
-std::vector<std::vector<GroupSummary>> WriteTour(const TourTable& table, const TourEdit& edit,
+std::vector<GroupList> WriteTour(const TourTable& table, const TourEdit& edit,
                                                  TourStore& store, Garbage& garbage) {
   using Part = PieceWriter::Part;
   const TourReader reader = {store, table};
   const UninitializedVector<Piece> pieces = OrientPieces(reader, edit.intervals);
   const std::vector<size_t> borders = DividePieces(pieces);
   std::vector<uint32_t> shared_masks(table.GetGroupCount());
-  std::vector<std::vector<GroupSummary>> parts(borders.size());
+  std::vector<GroupList> parts(borders.size());
   std::vector<Garbage::Elements> moves(borders.size());
   RunInParallel(borders.size(), [&](size_t task) {
     Garbage::Elements written_moves;

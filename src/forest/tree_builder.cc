@@ -27,18 +27,17 @@ void PlaceTokens(uint32_t index, TourStore& store) {
 }
 
 GroupSummary BuildGroup(uint32_t rank, uint32_t tour_length, TourStore& store) {
-  std::array<ChunkSummary, kGroupSize> chunks;
-  size_t count = 0;
-  for (uint32_t start = rank * kGroupSize * kChunkSize; count < kGroupSize && start < tour_length;
+  ChunkList chunks;
+  for (uint32_t start = rank * kGroupSize * kChunkSize; std::cmp_less(chunks.count, kGroupSize) && start < tour_length;
        start += kChunkSize) {
     const uint32_t index = start / kChunkSize + 1;
     const auto size = static_cast<int>(std::min(kChunkSize, tour_length - start));
     const UnmatchedCounts unmatched = CountUnmatched(store.chunks[index].tags.data(), size);
     store.chunks[index].closer_count = unmatched.closer_count;
     store.chunk_containers[index].group_id = rank + 1;
-    chunks[count++] = {index, index, size, unmatched};
+    chunks.AddChunk(index, index, size, unmatched);
   }
-  return WriteGroup(std::span(chunks).first(count), rank + 1, rank + 1, 0, store);
+  return WriteGroup(chunks, 0, chunks.count, rank + 1, rank + 1, 0, store);
 }
 
 void BuildDirectories(uint32_t site_count, TourStore& store) {
@@ -118,7 +117,7 @@ ChunkedTree TreeBuilder::Finish() && {
   store.groups.AppendIndexes(group_count);
   store.group_containers.AppendIndexes(group_count);
   ForEachIndex(store.sites.index_limit(), [&](size_t index) { PlaceTokens(index, store); });
-  std::vector<GroupSummary> groups;
+  GroupList groups;
   AppendGenerated(group_count, groups,
                   [&](size_t rank) { return BuildGroup(rank, tour_length, store); });
   BuildDirectories(store.sites.index_limit() - 1, store);
