@@ -81,14 +81,14 @@ IdAssigner::IdAssigner(IndexPool<Container>& containers, IndexPool<Move>& moves,
       move_allocator_(moves) {}
 
 // At most one container gets more than half of a source's members, so tasks need not coordinate.
-uint32_t IdAssigner::ChooseId(std::span<const Run> runs) {
+uint32_t IdAssigner::ChooseId(std::span<const Run> runs, uint32_t member_count) {
   uint32_t id = 0;
   uint32_t max_count = 0;
-  for (size_t index = 0; index < runs.size(); ++index) {
+  for (size_t index = 0; index < runs.size() && 2 * max_count < member_count; ++index) {
     const MemberSource source = runs[index].source;
     if (source.member_count == 0) continue;
     uint32_t count = 0;
-    for (const Run& run : runs.subspan(index)) count += run.source == source ? run.count : 0;
+    for (const Run& run : runs.subspan(index)) count += run.source.id == source.id && run.source.member_count > 0 ? run.count : 0;
     if (2 * count > source.member_count && count > max_count) {
       id = source.id;
       max_count = count;
@@ -104,34 +104,42 @@ uint32_t IdAssigner::AssignId(std::span<const uint32_t> members) {
   const uint32_t excess_count = count - members.size();
   runs_[run_count - 1].count -= excess_count;
   const std::span runs(runs_.data(), run_count);
-  const uint32_t id = ChooseId(runs);
-  containers_[id].last_write = sequence_;
+  const uint32_t id = ChooseId(runs, members.size());
+  Container& container = containers_[id];
+  container.last_write = sequence_;
+  MoveHandle last_move = container.last_move;
   for (const Run& run : runs) {
     const std::span run_members = members.first(run.count);
     members = members.subspan(run.count);
-    if (run.source.id == id) continue;
-    if (run.source.id != 0) PublishMove(run.source.id, id, run_members);
+    if (!run.source.is_replacement && run.source.id != 0) {
+      if (run.source.id == id) continue;
+      AppendMove(run.source.id, run_members, last_move);
+    }
     const size_t first = placements_.size();
     placements_.resize(first + run.count);
     for (size_t i = 0; i < run.count; ++i) placements_[first + i] = {run_members[i], id};
   }
+  StoreRelease(container.last_move, last_move);
   runs.back().count = excess_count;
   runs_.erase(runs_.begin(), runs_.begin() + std::ssize(runs) - (excess_count > 0 ? 1 : 0));
   return id;
 }
 
-void IdAssigner::PublishMove(uint32_t source_id, uint32_t id, std::span<const uint32_t> members) {
-  MoveHandle& last_move = containers_[id].last_move;
+void IdAssigner::AppendMove(uint32_t source_id, std::span<const uint32_t> members,
+                            MoveHandle& last_move) {
   while (!members.empty()) {
-    const uint32_t index = move_allocator_.AllocateIndex();
-    Move& move = moves_[index];
-    move.previous = last_move;
-    move.source_id = source_id;
-    move.member_count = std::min(members.size(), move.members.size());
-    std::copy_n(members.begin(), move.member_count, move.members.begin());
-    members = members.subspan(move.member_count);
-    StoreRelease(last_move, MoveHandle{sequence_} << 32 | index);
-    written_moves_.push_back({index, 0});
+    Move* move = &moves_[static_cast<uint32_t>(last_move)];
+    if (last_move >> 32 != sequence_ || move->source_id != source_id ||
+        move->member_count == move->members.size()) {
+      const uint32_t index = move_allocator_.AllocateIndex();
+      move = &moves_[index];
+      *move = {std::exchange(last_move, MoveHandle{sequence_} << 32 | index), source_id};
+      written_moves_.push_back({index, 0});
+    }
+    const size_t count = std::min(members.size(), move->members.size() - move->member_count);
+    std::copy_n(members.begin(), count, &move->members[move->member_count]);
+    move->member_count += count;
+    members = members.subspan(count);
   }
 }
 
@@ -153,10 +161,10 @@ void ChunkPacker::AppendTokens(const uint8_t* tags, std::span<const Token> token
   if (token_count_ > kMaxTokenCount) WriteChunks();
 }
 
-void ChunkPacker::AppendToken(Token token, TokenKind kind) {
+void ChunkPacker::AppendToken(Token token, TokenKind kind, MemberSource source) {
   tags_[token_count_] = MakeTag(GetReference(token), kind);
   tokens_[token_count_++] = token;
-  chunk_ids_.AddMembers({}, 1);
+  chunk_ids_.AddMembers(source, 1);
   if (token_count_ > kMaxTokenCount) WriteChunks();
 }
 

@@ -32,6 +32,7 @@ GroupSummary WriteGroup(const ChunkList& chunks, int first, int count, uint32_t 
 struct MemberSource {
   uint32_t id = 0;
   uint32_t member_count = 0;  // 0 if these members do not count toward inheriting the id.
+  bool is_replacement = false;  // These members are new, and each replaces one of that container.
 
   friend bool operator==(MemberSource, MemberSource) = default;
 };
@@ -68,8 +69,9 @@ class IdAssigner {
     uint32_t count;
   };
 
-  uint32_t ChooseId(std::span<const Run> runs);
-  void PublishMove(uint32_t source_id, uint32_t id, std::span<const uint32_t> members);
+  uint32_t ChooseId(std::span<const Run> runs, uint32_t member_count);
+  // Appends to the list that starts at `last_move`, which no reader has yet if it is of this edit.
+  void AppendMove(uint32_t source_id, std::span<const uint32_t> members, MoveHandle& last_move);
 
   IndexPool<Container>& containers_;
   IndexPool<Move>& moves_;
@@ -87,7 +89,7 @@ class ChunkPacker {
 
   // At most Chunk::kCapacity tokens. `tags` is readable for that many bytes.
   void AppendTokens(const uint8_t* tags, std::span<const Token> tokens, MemberSource source);
-  void AppendToken(Token token, TokenKind kind);
+  void AppendToken(Token token, TokenKind kind, MemberSource source = {});
 
   // Both write what is pending unless it is too little, and return whether nothing is pending.
   bool TryEndChunk();

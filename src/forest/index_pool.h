@@ -55,9 +55,8 @@ class IndexPool {
     return segments_[GetSegment(index, shift)][index & ((1U << shift) - 1)];
   }
 
-  // Neither may be called during an allocation.
+  // Must not be called during an allocation.
   uint32_t index_limit() const { return index_limit_; }
-  size_t GetByteCount() const { return size_t{index_limit_} * sizeof(Value); }
 
   // Allocates `count` consecutive indexes that were never used, and returns the first.
   uint32_t AppendIndexes(size_t count) {

@@ -146,10 +146,4 @@ void RecordDirectory::EraseIndexes(std::span<const uint32_t> indexes, const IdRe
   });
 }
 
-size_t RecordDirectory::GetByteCount() const {
-  size_t byte_count = 0;
-  for (const auto& partition : *partitions_) byte_count += partition->allocation.size();
-  return byte_count;
-}
-
 }  // namespace spantree

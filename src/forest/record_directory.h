@@ -22,7 +22,6 @@ class RecordDirectory {
 
   void InsertIndexes(std::span<const uint32_t> indexes, const IdReader& read_ids);
   void EraseIndexes(std::span<const uint32_t> indexes, const IdReader& read_ids);
-  size_t GetByteCount() const;
 
   void PrefetchBucket(uint64_t id) const {
     const uint64_t hash = HashId(id);

@@ -263,14 +263,16 @@ class PieceWriter {
       FlipTags(&scratch_.tags[begin], end - begin, flip_count);
       tags = scratch_.tags.data();
     }
+    const MemberSource source = {group.chunk_ids[lane],
+                                 static_cast<uint32_t>(group.GetChunkSize(lane))};
     const auto append_tokens = [&](int limit) {
       packer_.AppendTokens(tags + begin, std::span(chunk.tokens).subspan(begin, limit - begin),
-                           {group.chunk_ids[lane], static_cast<uint32_t>(group.GetChunkSize(lane))});
+                           source);
     };
     for (; next_replaced_->position < start + end; ++next_replaced_) {
       const auto offset = static_cast<int>(next_replaced_->position - start);
       append_tokens(offset);
-      packer_.AppendToken(next_replaced_->token, GetTokenKind(tags[offset]));
+      packer_.AppendToken(next_replaced_->token, GetTokenKind(tags[offset]), {source.id, source.member_count, /*is_replacement=*/true});
       begin = offset + 1;
     }
     append_tokens(end);

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include <random>
-#include <thread>
 
 #include "forest/delta.h"
 #include "forest/epoch.h"
@@ -126,18 +125,6 @@ TEST_F(ForestTest, RecomputesCachedMaximumWhenLinkMovesAtEqualCost) {
   EXPECT_EQ(FindPathMax(*forest->GetView(), 1000, 0).link->id, LinkId(49));
 }
 
-TEST_F(ForestTest, MergesTheLastChangeOnceForConcurrentReaders) {
-  PutPath(4000);
-  PutLinks({MakeLink(5000, 3, 20, 1)});
-  forest->ApplyDelta(PlanEpoch({Update::MakePut(MakeLink(5001, 20, 90, 2))}), Version(4002));
-  const std::shared_ptr<const ForestView> view = forest->GetView();
-  const auto check_path = [&] { EXPECT_EQ(FindPathMax(*view, 3, 90).link->id, LinkId(5001)); };
-  const std::jthread reader(check_path);
-  check_path();
-  EXPECT_EQ(view->tree().layers.size(), 2U);
-  EXPECT_EQ(view->tree().layers.size(), 1U);
-}
-
 TEST_F(ForestTest, ReclaimsSitesWithoutLinks) {
   PutPath(2);
   RunEpoch({Update::MakeDelete(LinkId(0))});
@@ -197,59 +184,6 @@ TEST_F(ForestTest, KeepsCheaperTreeLinkThatItsOldCostWouldEvict) {
   EXPECT_THAT(applied.change.removed, testing::Contains(MakeLink(3, 3, 4, 7)));
 }
 
-TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUse) {
-  PutPath(400);
-  int64_t cost = 10;
-  const auto count_epochs_until_rebuild = [&] {
-    const BaseTree* base = forest->GetView()->tree().base.get();
-    size_t epoch_count = 0;
-    for (; forest->GetView()->tree().base.get() == base; ++epoch_count) {
-      RunEpoch({Update::MakeReprice(LinkId(epoch_count), Cost::FromDecimal(--cost))});
-      if (const std::optional<BackgroundJob> job = forest->StartCompaction()) {
-        job->run();
-        job->finish();
-      }
-    }
-    return epoch_count;
-  };
-  count_epochs_until_rebuild();
-  const std::shared_ptr<const ForestView> exported_view = forest->GetView();
-  const size_t usual_epoch_count = count_epochs_until_rebuild();
-  EXPECT_GT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
-}
-
-TEST_F(ForestTest, MergesTheLayersAboveARebuildBeforeOrAfterItFinishes) {
-  PutPath(4000);
-  uint64_t link_id = 5000;
-  const auto put_links_until_job = [&](bool is_idle) {
-    while (true) {
-      ++link_id;
-      PutLinks({MakeLink(link_id, link_id * 7 % 4000, link_id * 13 % 4000, -1)});
-      const std::optional<BackgroundJob> job = forest->StartCompaction(is_idle);
-      if (!job) continue;
-      job->run();
-      if (forest->IsRebuilding()) return *job;
-      job->finish();
-    }
-  };
-  for (const size_t first_index : {0, 1}) {
-    const std::array jobs = {put_links_until_job(true), put_links_until_job(false)};
-    jobs[first_index].finish();
-    jobs[1 - first_index].finish();
-    EXPECT_EQ(forest->GetView()->tree().layers.size(), 1U);
-    EXPECT_EQ(ReadSortedLinks(*forest->GetView()), model.tree());
-  }
-}
-
-TEST_F(ForestTest, RebuildsEarlierWhenIdle) {
-  PutPath(400);
-  forest = Forest::Build(model.tree(), Epoch(1), forest->GetView()->GetVersion());
-  PutLinks({MakeLink(1000, 3, 20, -1)});
-  EXPECT_FALSE(forest->StartCompaction());
-  EXPECT_TRUE(forest->StartCompaction(/*is_idle=*/true));
-  EXPECT_TRUE(forest->IsRebuilding());
-}
-
 TEST_F(ForestTest, RejectsDamagedCheckpoints) {
   PutPath(4);
   const std::vector<std::string> blocks = WriteCheckpoint(*forest->GetView());
@@ -265,54 +199,77 @@ TEST_F(ForestTest, RejectsDamagedCheckpoints) {
   expect_rejection(damaged, "format_version=99");
 }
 
-TEST_F(ForestTest, BoundsLayersWithoutBackgroundJobs) {
-  PutPath(400);
-  size_t max_layer_count = 0;
-  const auto first_base = forest->GetView()->tree().base;
-  for (uint64_t id = 0; id < 600; ++id) {
-    PutLinks({MakeLink(1000 + id, id % 400, id * 7 % 400, -static_cast<int64_t>(id))});
-    max_layer_count = std::max(max_layer_count, forest->GetView()->tree().layers.size());
-  }
-  EXPECT_THAT(max_layer_count, testing::AllOf(testing::Ge(2U), testing::Le(6U)));
-  EXPECT_NE(forest->GetView()->tree().base, first_base);
-}
-
-TEST_F(ForestTest, SmallEpochAfterBurstSharesTheLargeLayer) {
-  PutPath(5000);
-  std::vector<Update> burst(700);
-  for (int64_t cost = 9; cost > 0; --cost) {
-    for (size_t id = 0; id < burst.size(); ++id) {
-      burst[id] = Update::MakeReprice(LinkId(id), Cost::FromDecimal(cost));
-    }
-    RunEpoch(burst);
-  }
-  const auto large_layer = forest->GetView()->tree().layers.back();
-  PutLinks({MakeLink(9000, 1, 9000, 1)});
-  EXPECT_THAT(forest->GetView()->tree().layers, testing::Contains(large_layer));
-}
-
-TEST_F(ForestTest, RunsOneJobAtATimeWhichMayOutliveTheForest) {
+TEST_F(ForestTest, ViewOutlivesTheForest) {
   PutPath(30);
-  const std::optional<BackgroundJob> job = forest->StartCompaction();
-  ASSERT_TRUE(job);
-  EXPECT_FALSE(forest->StartCompaction());
   const std::shared_ptr<const ForestView> view = forest->GetView();
   forest.reset();
-  job->run();
   EXPECT_EQ(ReadSortedLinks(*view), model.tree());
 }
 
-TEST_F(ForestTest, InstallsConcurrentJobUnderLaterEpochs) {
-  PutPath(30);
-  const std::optional<BackgroundJob> job = forest->StartCompaction();
-  ASSERT_TRUE(job);
-  std::thread worker(job->run);
-  PutLinks({MakeLink(100, 3, 20, 1)});
-  worker.join();
-  job->finish();
-  EXPECT_EQ(forest->GetView()->tree().base->nodes().size(), 32U);
-  EXPECT_EQ(FindPathMax(*forest->GetView(), 3, 20).link, MakeLink(100, 3, 20, 1));
-  EXPECT_EQ(ReadSortedLinks(*forest->GetView()), model.tree());
+TEST_F(ForestTest, ContinuesAfterADeltaThatFailsDuringTheEdit) {
+  PutPath(400);
+  const LinkKey key = GetKey(MakeLink(3, 3, 4, 1));
+  const Delta delta = {.base_tour_hash = forest->GetView()->GetTourHash(),
+                       .repriced_links = {key, key}};
+  EXPECT_THAT([&] { forest->ApplyDelta(EncodeDelta(delta), Version(401)); },
+              ThrowsMessage<InvariantViolation>(HasSubstr("changed twice")));
+  PutLinks({MakeLink(3, 3, 4, 2), MakeLink(500, 0, 300, 1)});
+}
+
+TEST_F(ForestTest, RevertsOneDiscardedDeltaAndCopiesAfterTwo) {
+  PutPath(400);
+  const std::shared_ptr<const ForestView> base = forest->GetView();
+  const GraphModel base_model = model;
+  const auto restart_from_base = [&] {
+    forest = std::make_unique<Forest>(base);
+    model = base_model;
+    PutLinks({MakeLink(501, 7, 200, 1)});
+  };
+  PutLinks({MakeLink(500, 0, 300, 1)});
+  restart_from_base();
+  EXPECT_TRUE(forest->GetView()->SharesMemoryWith(*base));
+  PutLinks({MakeLink(502, 9, 100, 1)});
+  restart_from_base();
+  EXPECT_FALSE(forest->GetView()->SharesMemoryWith(*base));
+}
+
+TEST_F(ForestTest, SmallEpochSharesMostOfTheTour) {
+  PutPath(30'000);
+  const std::shared_ptr<const ForestView> old_view = forest->GetView();
+  PutLinks({MakeLink(50'000, 100, 103, 1)});
+  EXPECT_THAT(old_view->GetRetainedBytes(), testing::AllOf(testing::Gt(1000), testing::Lt(20'000)));
+}
+
+TEST_F(ForestTest, ReusesTheMemoryOfAReleasedView) {
+  PutPath(3000);
+  int64_t cost = 10;
+  const auto reprice_links = [&](uint64_t id_step) {
+    std::vector<Update> updates;
+    for (uint64_t id = 0; id < 3000; id += id_step) {
+      updates.push_back(Update::MakeReprice(LinkId(id), Cost::FromDecimal(--cost)));
+    }
+    RunEpoch(updates);
+    return forest->GetView()->GetRetainedBytes();
+  };
+  std::shared_ptr<const ForestView> old_view = forest->GetView();
+  const size_t whole_bytes = reprice_links(1);
+  EXPECT_GT(whole_bytes, 3000 * 60);
+  // The old view does not need what later epochs both add and replace.
+  for (int epoch = 0; epoch < 20; ++epoch) reprice_links(1);
+  EXPECT_THAT(reprice_links(3000),
+              testing::AllOf(testing::Ge(whole_bytes), testing::Lt(2 * whole_bytes)));
+  old_view.reset();
+  EXPECT_LT(reprice_links(3000), whole_bytes / 20);
+}
+
+TEST_F(ForestTest, MovesToASmallerStoreAfterMostSitesAreDeleted) {
+  PutPath(20'000);
+  const std::shared_ptr<const ForestView> old_view = forest->GetView();
+  std::vector<Update> deletes;
+  for (uint64_t id = 100; id < 20'000; ++id) deletes.push_back(Update::MakeDelete(LinkId(id)));
+  RunEpoch(deletes);
+  RunEpoch({});
+  EXPECT_FALSE(forest->GetView()->SharesMemoryWith(*old_view));
 }
 
 TEST(ForestBuildTest, DependsOnlyOnTheSetOfLinks) {

@@ -26,6 +26,12 @@ class GraphModel {
     RunKruskal();
   }
 
+  void ForgetNonTreeLinks() {
+    std::erase_if(links_, [&](const auto& entry) {
+      return !std::ranges::binary_search(tree_, entry.second, IsLighter);
+    });
+  }
+
   const std::map<LinkId, Link>& links() const { return links_; }
   // In LinkKey order.
   const std::vector<Link>& tree() const { return tree_; }

@@ -44,10 +44,6 @@ Outcome RunEpochs(size_t thread_count) {
     Candidates candidates;
     ClassifyLinks(*view, cuts, links, candidates);
     forest.ApplyDelta(outputs.emplace_back(PlanDelta(*view, cuts, candidates)), Version(epoch));
-    if (const auto job = epoch % 4 == 0 ? forest.StartCompaction() : std::nullopt) {
-      job->run();
-      job->finish();
-    }
     std::vector<Query> queries;
     queries.reserve(links.size());
     for (const Link& link : links) queries.emplace_back(PathMaxQuery{link.site_a, link.site_b});
