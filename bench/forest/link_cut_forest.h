@@ -1,4 +1,4 @@
-// A rival of the layered tree: Sleator and Tarjan's link-cut tree, with a node per site and per
+// An alternative to the chunked tree: Sleator and Tarjan's link-cut tree, with a node per site and per
 // link. Each operation takes O(log sites) amortized. Queries write, and it keeps no tour.
 #pragma once
 

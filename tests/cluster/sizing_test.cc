@@ -21,8 +21,9 @@ TEST(SizingTest, AgreesWithTheMeasuredClusters) {
   const NodeGroup shard = SizeCluster({40'000'000, 408'000'000, 8, uint64_t{32} << 30, 64})[1];
   EXPECT_GT(shard.memory_bytes * 9 / 10, uint64_t{2'400'000'000} * 4 / 3);
   const NodeGroup forest = SizeCluster({40'000'000, 400'000'000}).back();
-  EXPECT_GT(forest.memory_bytes, uint64_t{10} << 30);
-  EXPECT_LT(forest.memory_bytes, uint64_t{16} << 30);
+  // A forest of this size peaked at 132 bytes per site in overload, without its history.
+  EXPECT_GT(forest.memory_bytes * 9 / 10, uint64_t{40'000'000} * 132 + (uint64_t{1} << 30));
+  EXPECT_LT(forest.memory_bytes, uint64_t{10} << 30);
 }
 
 TEST(SizingTest, FullGraphFitsEightNodesOf32Gibibytes) {

@@ -162,8 +162,8 @@ TEST(PutLimitTest, BacklogFitsIntoTheMarginWhileAReportIsMissing) {
                : Verdict::kDeliver;
   });
   scenario.world().RunFor(3s);
-  // 10% of 4 GiB hold 1,073,741 puts.
-  EXPECT_EQ(WriteUntilOverloaded(scenario, 90'000), 990'000);
+  // 10% of 4 GiB hold 1,677,721 puts.
+  EXPECT_EQ(WriteUntilOverloaded(scenario, 90'000), 1'620'000);
 }
 
 TEST(PutLimitTest, ReplicaThatCatchesUpDelaysNoPut) {
