@@ -24,7 +24,7 @@ struct TraceEpoch {
 
   // Labels depend on the tour, so the file does not store them.
   Candidates LabelCertificate(const ForestView& view) const {
-    return {.crossing = LabelLinks(view.tree(), certificate)};
+    return {.crossing = LabelLinks(view.GetIndexedTree(), certificate)};
   }
 };
 

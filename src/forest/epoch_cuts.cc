@@ -24,7 +24,7 @@ struct ChangedTreeLinks {
 };
 
 // Returns the hits by link and then by update. They point into `link_batches`.
-UninitializedVector<Hit> FindHits(const ChunkedTree& tree, std::span<const Update> updates,
+UninitializedVector<Hit> FindHits(const LazyTree& tree, std::span<const Update> updates,
                                   std::vector<UninitializedVector<TreeLink>>& link_batches) {
   const size_t batch_size = ChooseBatchSize(updates.size());
   link_batches.resize((updates.size() + batch_size - 1) / batch_size);
@@ -32,20 +32,12 @@ UninitializedVector<Hit> FindHits(const ChunkedTree& tree, std::span<const Updat
   ForEachBatch(updates.size(), [&](size_t begin, size_t end) {
     std::vector<TreeLinkId> ids(end - begin);
     for (size_t index = begin; index < end; ++index) ids[index - begin] = {updates[index].link.id};
-    std::vector<LinkLocation> locations = tree.LocateLinks(ids);
-    std::vector<Hit> hits(ids.size());
-    size_t hit_count = 0;
-    for (uint32_t index = 0; index < ids.size(); ++index) {
-      locations[hit_count] = locations[index];
-      hits[hit_count].update_index = begin + index;
-      hit_count += locations[index].IsPresent();
-    }
-    hits.resize(hit_count);
-    const auto& links = link_batches[begin / batch_size] =
-        tree.GetTreeLinks(std::span(locations).first(hit_count));
-    for (size_t index = 0; index < hit_count; ++index) {
-      hits[index].entry_token = std::ranges::min(links[index].tokens).value;
-      hits[index].link = &links[index];
+    auto [id_indexes, found_links] = tree.FindLinks(ids);
+    const auto& links = link_batches[begin / batch_size] = std::move(found_links);
+    std::vector<Hit> hits(links.size());
+    for (size_t index = 0; index < hits.size(); ++index) {
+      hits[index] = {std::ranges::min(links[index].tokens).value,
+                     static_cast<uint32_t>(begin + id_indexes[index]), &links[index]};
     }
     hit_batches[begin / batch_size] = std::move(hits);
   });
@@ -55,7 +47,7 @@ UninitializedVector<Hit> FindHits(const ChunkedTree& tree, std::span<const Updat
   return hits;
 }
 
-ChangedTreeLinks FindChangedTreeLinks(const ChunkedTree& tree, std::span<const Update> updates) {
+ChangedTreeLinks FindChangedTreeLinks(const LazyTree& tree, std::span<const Update> updates) {
   std::vector<UninitializedVector<TreeLink>> link_batches;
   const UninitializedVector<Hit> hits = FindHits(tree, updates, link_batches);
 
@@ -100,18 +92,19 @@ ChangedTreeLinks FindChangedTreeLinks(const ChunkedTree& tree, std::span<const U
 
 // Also cuts the virtual links at the sites of `cut_links`, so that a site that loses all its links
 // is always a fragment by itself. Preserves the tour order.
-void CutVirtualLinks(const ChunkedTree& tree, UninitializedVector<TreeLink>& cut_links) {
-  std::vector<LinkLocation> locations =
-      tree.LocateLinks(GenerateValues(cut_links.size(), [&](size_t index) {
-        const TreeLink& cut = cut_links[index];
-        return GetTreeLinkId(MakeVirtualLink(GetSite(cut.link, 1 - cut.GetChildSide())));
-      }));
-  std::erase_if(locations, [](LinkLocation location) { return !location.IsPresent(); });
-  if (locations.empty()) return;
+void CutVirtualLinks(const LazyTree& tree, UninitializedVector<TreeLink>& cut_links) {
+  const auto ids = GenerateValues(cut_links.size(), [&](size_t index) {
+    const TreeLink& cut = cut_links[index];
+    return GetTreeLinkId(MakeVirtualLink(GetSite(cut.link, 1 - cut.GetChildSide())));
+  });
+  auto links = ConcatenateRanges(ids.size(), kLookupGrainSize, [&](size_t begin, size_t end) {
+    const ComputeThreadLimit limit(1);
+    return tree.FindLinks(std::span(ids).subspan(begin, end - begin)).links;
+  });
+  if (links.empty()) return;
   const auto get_entry_token = [](const TreeLink& link) {
     return std::ranges::min(link.tokens).value;
   };
-  UninitializedVector<TreeLink> links = tree.GetTreeLinks(locations);
   RadixSort(links, get_entry_token);
   links.erase(std::ranges::unique(links, {}, &TreeLink::tokens).begin(), links.end());
   UninitializedVector<TreeLink> merged(cut_links.size() + links.size());
@@ -133,8 +126,8 @@ std::vector<CrossingLink> SortDearerLinks(std::span<const TreeLink> dearer_links
 }  // namespace
 
 EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates) {
-  ChangedTreeLinks changed = FindChangedTreeLinks(forest.tree(), updates);
-  CutVirtualLinks(forest.tree(), changed.cut_links);
+  ChangedTreeLinks changed = FindChangedTreeLinks(forest.lookup_tree(), updates);
+  CutVirtualLinks(forest.lookup_tree(), changed.cut_links);
   EpochCuts cuts = {.links = std::move(changed.cut_links),
                     .cheaper_links = std::move(changed.cheaper_links)};
   cuts.cheaper_link_directory = IdDirectory(

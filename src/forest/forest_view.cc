@@ -24,8 +24,8 @@ std::vector<PathMaxResult> FindPathMaxima(const ChunkedTree& tree, std::span<con
 }  // namespace
 
 ForestView::ForestView(const ForestHeader& header, ChunkedTree tree)
-    : ForestView(header, std::move(tree), std::make_shared<EditState>()) {
-  edit_state_->newest_tree = tree_;
+    : ForestView(header, std::make_shared<const LazyTree>(std::move(tree)), std::make_shared<EditState>()) {
+  edit_state_->newest_tree = GetIndexedTree();
   edit_state_->base_tour_hash = header.tour_hash;
 }
 
@@ -40,17 +40,17 @@ QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
       sites.push_back(path_max->site_b);
     }
   }
-  const std::vector<LinkLocation> links = tree_.LocateLinks(link_ids);
+  const std::vector<bool> is_in_tree = tree_->MarkTreeLinks(link_ids);
   const std::vector<PathMaxResult> maxima =
-      FindPathMaxima(tree_, sites);
+      sites.empty() ? std::vector<PathMaxResult>() : FindPathMaxima(GetIndexedTree(), sites);
 
   QueryResults answers = {.version = header_.version};
   answers.results.reserve(queries.size());
-  auto next_link = links.begin();
+  auto next_link = is_in_tree.begin();
   auto next_maximum = maxima.begin();
   for (const Query& query : queries) {
     if (std::holds_alternative<InTreeQuery>(query)) {
-      answers.results.emplace_back(InTreeResult{(next_link++)->IsPresent()});
+      answers.results.emplace_back(InTreeResult{*next_link++});
     } else if (std::holds_alternative<PathMaxQuery>(query)) {
       answers.results.emplace_back(*next_maximum++);
     } else {
@@ -61,12 +61,12 @@ QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
 }
 
 std::vector<TourPosition> ForestView::GetPositions(std::span<const SiteId> sites) const {
-  return tree_.FindPositions(sites);
+  return tree_->FindPositions(sites);
 }
 
 std::optional<uint64_t> ForestView::ReadLinks(uint64_t cursor, size_t max_link_count,
                                               std::vector<Link>& output) const {
-  return tree_.ReadLinks(cursor, max_link_count, output);
+  return GetIndexedTree().ReadLinks(cursor, max_link_count, output);
 }
 
 }  // namespace spantree

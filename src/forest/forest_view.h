@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "forest/chunked_tree.h"
+#include "forest/lazy_tree.h"
 #include "graph/background.h"
 #include "graph/query.h"
 
@@ -21,7 +21,9 @@ struct ForestHeader {
 
 // What the Forests that continue one tree share, since only its newest version can be edited.
 struct EditState {
-  std::mutex mutex;
+  std::mutex delta_mutex;  // Held during ApplyDelta. It guards the next field.
+  std::weak_ptr<const LazyTree> last_lazy_tree;
+  std::mutex write_mutex;  // Guards the other fields.
   std::optional<ChunkedTree> newest_tree;  // Absent after a failed edit.
   // `newest_tree` results from this encoded delta on the tour with that hash. An empty string
   // stands for no change.
@@ -33,13 +35,18 @@ class ForestView {
  public:
   // `tree` must have a store of its own.
   ForestView(const ForestHeader& header, ChunkedTree tree);
-  ForestView(const ForestHeader& header, ChunkedTree tree, std::shared_ptr<EditState> edit_state)
+  ForestView(const ForestHeader& header, std::shared_ptr<const LazyTree> tree, std::shared_ptr<EditState> edit_state)
       : header_(header), tree_(std::move(tree)), edit_state_(std::move(edit_state)) {}
 
   // For use within src/forest.
   const ForestHeader& header() const { return header_; }
-  const ChunkedTree& tree() const { return tree_; }
+  const LazyTree& lookup_tree() const { return *tree_; }
   const std::shared_ptr<EditState>& edit_state() const { return edit_state_; }
+
+  // Writes the chunks of the last delta, or waits for the thread that does. Path queries, scans,
+  // ClassifyLinks and PlanDelta call it.
+  const ChunkedTree& GetIndexedTree() const { return tree_->GetTree(); }
+  bool IsIndexed() const { return tree_->IsWritten(); }
 
   Epoch GetEpoch() const { return header_.epoch; }
   Version GetVersion() const { return header_.version; }
@@ -49,7 +56,7 @@ class ForestView {
   uint32_t GetTourLength() const { return spantree::GetTourLength(header_.summary.site_count); }
   // The memory that all views of this forest need beyond that of the newest, as of the last delta.
   // After a view is released, later deltas reuse its share; it does not return to the system.
-  size_t GetRetainedBytes() const { return tree_.GetRetainedBytes(); }
+  size_t GetRetainedBytes() const { return tree_->GetRetainedBytes(); }
   // False after a tour reset, a bulk run, a recovery or a copy. Each view then holds a whole tree.
   bool SharesMemoryWith(const ForestView& other) const { return edit_state_ == other.edit_state_; }
 
@@ -67,7 +74,7 @@ class ForestView {
 
  private:
   ForestHeader header_;
-  ChunkedTree tree_;
+  std::shared_ptr<const LazyTree> tree_;
   std::shared_ptr<EditState> edit_state_;
 };
 

@@ -30,12 +30,12 @@ LinkAnalysis::LinkAnalysis(std::shared_ptr<const ForestView> forest,
     : forest_(std::move(forest)) {
   std::vector<TreeLinkId> ids(link_ids.size());
   std::ranges::transform(link_ids, ids.begin(), [](LinkId id) { return TreeLinkId{id}; });
-  std::vector<LinkLocation> locations = forest_->tree().LocateLinks(ids);
+  std::vector<LinkLocation> locations = forest_->GetIndexedTree().LocateLinks(ids);
   for (size_t index = 0; index < ids.size(); ++index) {
     if (!locations[index].IsPresent()) non_tree_link_ids_.push_back(link_ids[index]);
   }
   std::erase_if(locations, [](LinkLocation location) { return !location.IsPresent(); });
-  tree_links_ = forest_->tree().GetLinks(locations);
+  tree_links_ = forest_->GetIndexedTree().GetLinks(locations);
   std::vector<Update> deletes(tolerance_link_ids.size());
   std::ranges::transform(tolerance_link_ids, deletes.begin(), Update::MakeDelete);
   cuts_ = FindCuts(*forest_, deletes);

@@ -17,7 +17,7 @@ int GetNearSide(const TreeLink& link, TourPosition position) {
 
 std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& query,
                                      size_t max_link_count) {
-  const ChunkedTree& tree = forest.tree();
+  const ChunkedTree& tree = forest.GetIndexedTree();
   const std::vector<TourPosition> ends = tree.FindPositions(std::array{query.site_a, query.site_b});
   if (ends[0].value == 0 || ends[1].value == 0) return TreePath();
 

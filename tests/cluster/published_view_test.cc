@@ -12,7 +12,7 @@ class PublishedViewTest : public testing::Test {
  protected:
   static constexpr TimePoint kNow{std::chrono::seconds(10)};
 
-  // Publishes version 1.
+  // Publishes version 1, with its path index.
   PublishedViewTest() {
     published.SetResetCount(witness.reset_count());
     published.AddLease({Version(0), kNow + Duration(1)}, kNow);
@@ -24,15 +24,15 @@ class PublishedViewTest : public testing::Test {
                                  .start_bounds = std::make_shared<LogBounds>(),
                                  .can_answer_reads = true});
   }
-  // Publishes version 2.
+  // Publishes version 2, without its path index.
   bool PublishDeletion() {
     const ForestView& view = *forest->GetView();
     const std::array updates = {Update::MakeDelete(LinkId(1))};
     forest->ApplyDelta(PlanDelta(view, FindCuts(view, updates), {}), Version(2));
     return PublishView();
   }
-  std::optional<Version> FindVersion(uint64_t min_version, TimePoint now = kNow) {
-    const auto view = published.FindReadyView(Version(min_version), now);
+  std::optional<Version> FindVersion(Query query, uint64_t min_version, TimePoint now = kNow) {
+    const auto view = published.FindReadyView({&query, 1}, Version(min_version), now);
     return view ? std::optional(view->GetVersion()) : std::nullopt;
   }
 
@@ -43,18 +43,20 @@ class PublishedViewTest : public testing::Test {
       Epoch(1), Version(1));
 };
 
-TEST_F(PublishedViewTest, QueryUsesTheNewestViewIfThatSatisfiesIt) {
-  EXPECT_EQ(FindVersion(2), std::nullopt);
+TEST_F(PublishedViewTest, PathQueryUsesTheNewestIndexedViewThatSatisfiesIt) {
   PublishDeletion();
-  EXPECT_EQ(FindVersion(1), Version(2));
-  EXPECT_EQ(FindVersion(2), Version(2));
+  EXPECT_EQ(FindVersion(TotalQuery{}, 1), Version(2));
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 1), Version(1));
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 2), std::nullopt);
+  forest->GetView()->GetIndexedTree();
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 1), Version(2));
 }
 
 TEST_F(PublishedViewTest, OlderViewNeedsItsOwnLease) {
-  published.AddLease({Version(2), kNow + Duration(2)}, kNow);
-  EXPECT_EQ(FindVersion(0, kNow + Duration(1)), std::nullopt);
   PublishDeletion();
-  EXPECT_EQ(FindVersion(0, kNow + Duration(1)), Version(2));
+  published.AddLease({Version(2), kNow + Duration(2)}, kNow);
+  EXPECT_EQ(FindVersion(TotalQuery{}, 0, kNow + Duration(1)), Version(2));
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 0, kNow + Duration(1)), std::nullopt);
 }
 
 TEST_F(PublishedViewTest, NotifiesOnceWhenTheRequestedVersionIsPublished) {

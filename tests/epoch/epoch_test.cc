@@ -32,6 +32,7 @@ struct Replica {
     const std::shared_ptr<const ForestView> view = forest->GetView();
     for (int index = 0; index < discarded_count; ++index) {
       forest->ApplyDelta(index == 1 ? PlanDelta(*view, FindCuts(*view, {}), {}) : delta, version);
+      forest->GetView()->GetIndexedTree();
       forest = std::make_unique<Forest>(view);
     }
     return forest->ApplyDelta(delta, version);

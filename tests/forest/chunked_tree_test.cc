@@ -107,12 +107,43 @@ class ChunkedTreeTest : public testing::TestWithParam<TreeOptions> {
     return PlanDelta(view, cuts, std::move(candidates));
   }
 
+  // They must equal those in the chunks.
+  void CheckLookupsBeforeIndexing(const std::vector<Update>& last_updates) {
+    const ForestView& view = *forest->GetView();
+    std::vector<Update> updates = DrawUpdates();
+    updates.insert(updates.end(), last_updates.rbegin(), last_updates.rend());
+    std::vector<Query> queries;
+    for (const Update& update : updates) queries.emplace_back(InTreeQuery{update.link.id});
+    std::vector<SiteId> sites(GetParam().site_count * 21 / 20);
+    for (size_t site = 0; site < sites.size(); ++site) sites[site] = SiteId(site);
+    const auto look_up_all = [&] {
+      std::vector<std::tuple<Link, std::array<TourPosition, 2>, std::array<TourPosition, 2>>> links;
+      const EpochCuts cuts = FindCuts(view, updates);
+      for (const auto* list : {&cuts.links, &cuts.cheaper_links}) {
+        for (const auto& [link, positions, tokens] : *list) {
+          links.emplace_back(link, positions, tokens);
+        }
+      }
+      return std::tuple(links, view.AnswerQueries(queries).results, view.GetPositions(sites));
+    };
+    const bool was_indexed = view.IsIndexed();  // Only after a delta without changes.
+    const auto results = look_up_all();
+    EXPECT_EQ(view.IsIndexed(), was_indexed);
+    const std::jthread writer([&] { view.GetIndexedTree(); });
+    EXPECT_TRUE(look_up_all() == results);
+    view.GetIndexedTree();
+    EXPECT_TRUE(look_up_all() == results);
+  }
+
   // Returns the delta. Other deltas may be applied and discarded before it.
   std::string RunEpoch() {
     const std::shared_ptr<const ForestView> base = forest->GetView();
     const Version version = base->GetVersion() + 1;
+    std::shared_ptr<const ForestView> discarded_view;
     while (random() % 4 == 0) {
       forest->ApplyDelta(PlanEpoch(DrawUpdates()), version);
+      if (random() % 2 == 0) forest->GetView()->GetIndexedTree();
+      if (random() % 2 == 0) discarded_view = forest->GetView();
       forest = std::make_unique<Forest>(base);
     }
     const std::vector<Update> updates = DrawUpdates();
@@ -123,6 +154,8 @@ class ChunkedTreeTest : public testing::TestWithParam<TreeOptions> {
     model.ApplyUpdates(updates);
     model.ForgetNonTreeLinks();
     EXPECT_EQ(summary, model.GetSummary());
+    CheckLookupsBeforeIndexing(updates);
+    if (discarded_view) discarded_view->GetIndexedTree();
     return delta;
   }
 

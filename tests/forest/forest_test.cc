@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "forest/delta.h"
 #include "forest/epoch.h"
@@ -43,7 +44,7 @@ class ForestTest : public testing::Test {
         ClassifyLinks(*view, cuts, std::span(&link, 1), candidates);
         continue;
       }
-      candidates.crossing.push_back(LabelLinks(view->tree(), std::span(&link, 1))[0]);
+      candidates.crossing.push_back(LabelLinks(view->GetIndexedTree(), std::span(&link, 1))[0]);
     }
     return PlanDelta(*view, cuts, std::move(candidates));
   }
@@ -125,6 +126,18 @@ TEST_F(ForestTest, RecomputesCachedMaximumWhenLinkMovesAtEqualCost) {
   EXPECT_EQ(FindPathMax(*forest->GetView(), 1000, 0).link->id, LinkId(49));
 }
 
+TEST_F(ForestTest, MergesTheLastChangeOnceForConcurrentReaders) {
+  PutPath(4000);
+  PutLinks({MakeLink(5000, 3, 20, 1)});
+  forest->ApplyDelta(PlanEpoch({Update::MakePut(MakeLink(5001, 20, 90, 2))}), Version(4002));
+  const std::shared_ptr<const ForestView> view = forest->GetView();
+  EXPECT_FALSE(view->IsIndexed());
+  const auto check_path = [&] { EXPECT_EQ(FindPathMax(*view, 3, 90).link->id, LinkId(5001)); };
+  const std::jthread reader(check_path);
+  check_path();
+  EXPECT_TRUE(view->IsIndexed());
+}
+
 TEST_F(ForestTest, ReclaimsSitesWithoutLinks) {
   PutPath(2);
   RunEpoch({Update::MakeDelete(LinkId(0))});
@@ -153,7 +166,7 @@ TEST_F(ForestTest, RejectsDeltaThatYieldsNoTree) {
   PutPath(4);
   const Delta delta = {.base_tour_hash = forest->GetView()->GetTourHash(),
                        .removed_links = {LinkId(3)},
-                       .added_links = LabelLinks(forest->GetView()->tree(),
+                       .added_links = LabelLinks(forest->GetView()->GetIndexedTree(),
                                                  std::array{MakeLink(9, 0, 2, 1)})};
   EXPECT_THAT([&] { forest->ApplyDelta(EncodeDelta(delta), Version(5)); },
               ThrowsMessage<InvariantViolation>(HasSubstr("yields no tree")));
@@ -170,7 +183,7 @@ TEST_F(ForestTest, RejectsDeltaThatRemovesALinkTwice) {
 TEST_F(ForestTest, RejectsCertificateWithWrongLabel) {
   PutPath(4);
   const EpochCuts cuts = FindCuts(*forest->GetView(), std::array{Update::MakeDelete(LinkId(3))});
-  Candidates candidates = {.crossing = LabelLinks(forest->GetView()->tree(),
+  Candidates candidates = {.crossing = LabelLinks(forest->GetView()->GetIndexedTree(),
                                                   std::array{MakeLink(9, 0, 2, 20)})};
   candidates.crossing[0].positions[1] = forest->GetView()->GetPositions(std::array{SiteId(4)})[0];
   EXPECT_THAT([&] { PlanDelta(*forest->GetView(), cuts, candidates); },
@@ -211,8 +224,11 @@ TEST_F(ForestTest, ContinuesAfterADeltaThatFailsDuringTheEdit) {
   const LinkKey key = GetKey(MakeLink(3, 3, 4, 1));
   const Delta delta = {.base_tour_hash = forest->GetView()->GetTourHash(),
                        .repriced_links = {key, key}};
-  EXPECT_THAT([&] { forest->ApplyDelta(EncodeDelta(delta), Version(401)); },
+  const std::shared_ptr<const ForestView> base = forest->GetView();
+  forest->ApplyDelta(EncodeDelta(delta), Version(401));
+  EXPECT_THAT([&] { forest->GetView()->GetIndexedTree(); },
               ThrowsMessage<InvariantViolation>(HasSubstr("changed twice")));
+  forest = std::make_unique<Forest>(base);
   PutLinks({MakeLink(3, 3, 4, 2), MakeLink(500, 0, 300, 1)});
 }
 

@@ -50,7 +50,7 @@ Outcome RunEpochs(size_t thread_count) {
     std::ranges::copy(forest.GetView()->AnswerQueries(queries).results,
                       std::back_inserter(answers));
     for (const TourPosition position :
-         FindEndPositions(forest.GetView()->tree(), links)) {
+         FindEndPositions(forest.GetView()->GetIndexedTree(), links)) {
       position_hash = MixBits(position_hash + position.value);
     }
   }

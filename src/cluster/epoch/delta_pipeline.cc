@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kSpliceRetentionTimeout = std::chrono::seconds(60);
 // A replica that is further behind reads the deltas from the log.
 constexpr size_t kMaxProposalCount = 2;
-// A delta takes two jobs in sequence. On a busy machine their scheduling takes longer than small
+// A delta takes three jobs in sequence. On a busy machine their scheduling takes longer than small
 // epochs take to commit, so a replica that is behind applies several small deltas in one job.
 constexpr size_t kReplayBatchSize = 8;
 constexpr size_t kMaxBatchedDeltaBytes = 64 << 10;
@@ -52,6 +52,7 @@ DeltaPipeline::DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest,
 
 void DeltaPipeline::ReplaceForest(std::unique_ptr<Forest> forest) {
   pending_lifetime_.Renew();
+  indexing_lifetime_.Renew();
   forest_ = std::move(forest);
 }
 
@@ -155,6 +156,7 @@ void DeltaPipeline::ApplyPendingDelta() {
   const auto encode_epoch = [this, applied, start_time = runtime_.GetTime()] {
     RecordApplyTime(CountTreeChanges(*applied), runtime_.GetTime() - start_time);
     state_.pending->view = forest_->GetView();
+    ScheduleIndexing();
     // The next attempt finds its cuts meanwhile.
     const auto encoded = std::make_shared<EncodedEpoch>();
     runtime_.RunInBackground(
@@ -171,6 +173,17 @@ void DeltaPipeline::ApplyPendingDelta() {
         *applied = ApplyDelta(runtime, *delta, *forest);
       },
       pending_lifetime_.Guard(encode_epoch));
+}
+
+// The caller first uses the cores for the next epoch's cuts.
+void DeltaPipeline::ScheduleIndexing() {
+  indexing_lifetime_.Renew();
+  const auto start_indexing = [this, view = forest_->GetView()] {
+    runtime_.RunInBackground(Lane::kIndex, [view] { view->GetIndexedTree(); }, [] {});
+  };
+  runtime_.Schedule(Duration(0), indexing_lifetime_.Guard([this, start_indexing] {
+    runtime_.RunInBackground(Lane::kEpoch, [] {}, indexing_lifetime_.Guard(start_indexing));
+  }));
 }
 
 bool DeltaPipeline::CanReplayBatch() const {
@@ -202,6 +215,7 @@ void DeltaPipeline::ReplayBatch() {
         }
       },
       pending_lifetime_.Guard([this, batch, start_time = runtime_.GetTime()] {
+        ScheduleIndexing();
         encoding_end_time_ = runtime_.GetTime();
         RecordApplyTime(batch->tree_change_count, encoding_end_time_ - start_time);
         for (PendingEpoch& epoch : batch->epochs) {

@@ -50,6 +50,7 @@ class DeltaPipeline {
   void ResolvePendingEpoch();
   void StartNextDelta();
   void ApplyPendingDelta();
+  void ScheduleIndexing();
   bool CanReplayBatch() const;
   void ReplayBatch();
   void RecordApplyTime(uint64_t change_count, Duration duration);
@@ -77,6 +78,7 @@ class DeltaPipeline {
   ApplySpeed apply_speed_;
   Duration commit_wait_duration_{};
   Lifetime pending_lifetime_;
+  Lifetime indexing_lifetime_;
 };
 
 }  // namespace spantree

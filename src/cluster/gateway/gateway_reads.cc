@@ -41,7 +41,7 @@ std::vector<TreeChange> DecodeChanges(const ForestReply& reply) {
 std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view,
                                              std::span<const Query> queries, Version min_version,
                                              TimePoint now) {
-  const auto view = published_view.FindReadyView(min_version, now);
+  const auto view = published_view.FindReadyView(queries, min_version, now);
   return view ? std::optional(view->AnswerQueries(queries)) : std::nullopt;
 }
 

@@ -37,8 +37,10 @@ class PublishedView {
 
   // Returns null unless a view is set and has a lease at `now`.
   std::shared_ptr<const ForestView> GetView(TimePoint now) const;
-  // The same, but also null unless the view satisfies `min_version`.
-  std::shared_ptr<const ForestView> FindReadyView(Version min_version, TimePoint now) const;
+  // Returns the newest view at `min_version` or later that has a lease and answers `queries`
+  // without waiting for a path index, or null.
+  std::shared_ptr<const ForestView> FindReadyView(std::span<const Query> queries,
+                                                  Version min_version, TimePoint now) const;
   // Its view may lack a lease.
   PublishedReplica GetReplica() const;
   // Returns false if a view at `version` or later is set. Otherwise SetReplica returns true once
@@ -55,12 +57,14 @@ class PublishedView {
   bool IsWithdrawn() const {
     return reset_count_ != witness_.reset_count() || witness_.has_successor();
   }
-  bool HasLease(TimePoint now) const;
+  bool HasLease(const std::shared_ptr<const ForestView>& view, TimePoint now) const;
 
   const Witness& witness_;
   std::atomic<uint64_t> reset_count_ = 0;
   mutable std::mutex mutex_;
   PublishedReplica replica_;
+  // The newest earlier view with a path index, unless replica_.view had one when it was set.
+  std::shared_ptr<const ForestView> indexed_view_;
   std::optional<Version> notification_version_;
   std::vector<ReadLease> leases_;
 };

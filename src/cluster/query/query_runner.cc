@@ -142,7 +142,9 @@ void QueryRunner::ChooseView() {
     if (!replica) return CompleteQuery(replica.error());
     step_context_.view = replica->view;
     step_context_.epochs = replica->epochs;
-    RunStep([steps = steps_, context = step_context_] { return steps->StartQuery(context); });
+    views_.WaitForIndex(replica->view, lifetime_.Guard([this] {
+      RunStep([steps = steps_, context = step_context_] { return steps->StartQuery(context); });
+    }));
   }));
 }
 

@@ -72,7 +72,7 @@ bool ExceedsFreeMemory(const ForestView& view, const ForestView* newest_view,
   if (newest_view == nullptr || !view.SharesMemoryWith(*newest_view)) return context.IsMemoryFull();
   // The forest keeps its peak memory, so the export must end before the node is full.
   const uint64_t retained_bytes = view.GetRetainedBytes();
-  return view.tree() != newest_view->tree() &&
+  return view.GetEpoch() != newest_view->GetEpoch() &&
          retained_bytes > kRetainedBytesPerSite * newest_view->GetSummary().site_count &&
          std::cmp_less(context.MeasureFreeBytes(), retained_bytes / 4);
 }
@@ -100,11 +100,14 @@ void ForestReadServer::AnswerRequest(const Caller& caller, wire::ForestRequest r
   if (!replica) {
     context_.SendAnswer(caller, replica.error());
   } else if (request.has_export_cursor()) {
-    SendExportPage(caller, replica->view, request.export_cursor());
+    views_.WaitForIndex(replica->view, [this, caller, view = replica->view, cursor = request.export_cursor()] { SendExportPage(caller, view, cursor); });
   } else if (request.has_link_selection()) {
     analysis_server_.SelectLinks(caller, request);
   } else if (request.analysis().has_path()) {
-    AnswerPath(caller, replica->view, std::get<PathQuery>(DecodeAnalysisQuery(request.analysis())));
+    const auto query = std::get<PathQuery>(DecodeAnalysisQuery(request.analysis()));
+    views_.WaitForIndex(replica->view, [this, caller, view = replica->view, query] {
+      AnswerPath(caller, view, query);
+    });
   } else if (request.has_analysis()) {
     analysis_server_.HandleRequest(caller, request);
   } else if (request.has_changes_from_version()) {
@@ -131,7 +134,14 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
                                      wire::ForestRequest request) {
   const size_t byte_count = request.queries().size();
   if (byte_count < kMinBulkQueryBytes) {
-    return context_.SendAnswer(caller, EncodeAnswers(*view, DecodeQueries(request.queries())));
+    std::vector<Query> queries = DecodeQueries(request.queries());
+    if (const SharedView ready_view = views_.published_view().FindReadyView(
+            queries, Version(request.min_version()), context_.runtime.GetTime())) {
+      return context_.SendAnswer(caller, EncodeAnswers(*ready_view, queries));
+    }
+    return views_.WaitForIndex(view, [this, caller, view, queries = std::move(queries)] {
+      context_.SendAnswer(caller, EncodeAnswers(*view, queries));
+    });
   }
   if (pending_query_bytes_ >= kMaxPendingQueryBytes) {
     return context_.SendAnswer(caller, MakeOverloadError(fmt::format("{} bytes of pending queries",
@@ -139,6 +149,7 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
   }
   pending_query_bytes_ += byte_count;
   const auto queries = std::make_shared<const std::string>(std::move(*request.mutable_queries()));
+  views_.WaitForIndex(view, [this, caller, view, queries] {
     context_.ComputeOnLane(
         Lane::kSecondCompute,
         [view, queries] { return EncodeAnswers(*view, DecodeQueries(*queries)); },
@@ -146,6 +157,7 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
           pending_query_bytes_ -= queries->size();
           context_.SendAnswer(caller, std::move(answer));
         });
+  });
 }
 
 void ForestReadServer::AnswerPath(const Caller& caller, const SharedView& view,

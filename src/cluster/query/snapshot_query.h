@@ -43,7 +43,7 @@ struct SlotTask {
 };
 
 struct SnapshotContext {
-  std::shared_ptr<const ForestView> view;
+  std::shared_ptr<const ForestView> view;  // Its path index is built.
   std::shared_ptr<const CommittedEpochs> epochs;
   std::vector<Slot> slots;  // All, by index.
 

@@ -67,4 +67,17 @@ void ViewWaiter::ScheduleExpiry() {
   });
 }
 
+void ViewWaiter::WaitForIndex(const std::shared_ptr<const ForestView>& view, Task task) {
+  if (view->IsIndexed()) return task();
+  std::vector<Task>& tasks = index_waiters_[view];
+  tasks.push_back(std::move(task));
+  if (tasks.size() > 1) return;
+  runtime_.RunInBackground(
+      Lane::kIndex, [view] { view->GetIndexedTree(); },
+      [this, view] {
+        const auto entry = index_waiters_.extract(view);
+        for (const Task& waiting_task : entry.mapped()) waiting_task();
+      });
+}
+
 }  // namespace spantree

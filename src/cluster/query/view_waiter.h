@@ -19,6 +19,9 @@ class ViewWaiter {
   // Runs `task` once the replica has reached `version`, or after `timeout`. It runs it at once if
   // the replica does not follow the log.
   void WaitForVersion(Version version, Duration timeout, Task task);
+  // Runs `task` once the path index of `view` is built. A lane of lower priority must not build
+  // it, because the next epoch would wait for that lane.
+  void WaitForIndex(const std::shared_ptr<const ForestView>& view, Task task);
   // Runs the tasks whose version has been published.
   void HandleProgress();
 
@@ -33,6 +36,7 @@ class ViewWaiter {
   Runtime& runtime_;
   PublishedView& published_view_;
   std::multimap<Version, Waiter> version_waiters_;
+  std::map<std::shared_ptr<const ForestView>, std::vector<Task>> index_waiters_;
   bool is_expiry_scheduled_ = false;
 };
 
