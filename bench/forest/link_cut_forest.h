@@ -1,5 +1,5 @@
-// An alternative to the chunked tree: Sleator and Tarjan's link-cut tree, with a node per site and per
-// link. Each operation takes O(log sites) amortized. Queries write, and it keeps no tour.
+// An alternative to the chunked tree: Sleator and Tarjan's link-cut tree, with a node per site and
+// per link. Each operation takes O(log sites) amortized. Queries write, and it keeps no tour.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

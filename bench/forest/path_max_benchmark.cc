@@ -1,4 +1,5 @@
-// Compares the chunked tree with a link-cut tree on a trace, and checks that their answers are equal.
+// Compares the chunked tree with a link-cut tree on a trace, and checks that their answers are
+// equal.
 //
 // "reads" are the trace's path-max queries; "links" are the site pairs of its changed links.
 #include <CLI/CLI.hpp>

@@ -21,7 +21,8 @@ int GetNearestLane(uint32_t lanes, Direction direction) {
   return direction == kRight ? std::countr_zero(lanes) : 31 - std::countl_zero(lanes);
 }
 
-// Returns the maximum of the links at the heights [min_height, height_limit), or 0 if it is unknown.
+// Returns the maximum of the links at the heights [min_height, height_limit), or 0 if it is
+// unknown.
 Token FindCachedMaximum(const AscentMaxima& maxima, int min_height, int height_limit) {
   for (int index = 0; index < maxima.count; ++index) {
     if (maxima.heights[index] >= height_limit) continue;
@@ -111,12 +112,13 @@ int AscentQueue::AscendGroup(const Group& group, int lane, Direction direction, 
     lane = GetNearestLane(lanes, direction);
     const int next_depth = std::max<int>(group.min_depths[lane], target_depth);
     const int border_depth = group.depths[direction == kRight ? lane : lane + 1];
-    AddChunkScan(group, lane,
-                 {.frame = frame,
-                  .offset = static_cast<uint8_t>(direction == kRight ? 0 : group.GetChunkSize(lane)),
-                  .skip_count = static_cast<uint8_t>(border_depth - depth),
-                  .link_count = static_cast<uint8_t>(depth - next_depth),
-                  .direction = direction});
+    AddChunkScan(
+        group, lane,
+        {.frame = frame,
+         .offset = static_cast<uint8_t>(direction == kRight ? 0 : group.GetChunkSize(lane)),
+         .skip_count = static_cast<uint8_t>(border_depth - depth),
+         .link_count = static_cast<uint8_t>(depth - next_depth),
+         .direction = direction});
     depth = next_depth;
   }
   return depth;
@@ -159,7 +161,7 @@ void AscentQueue::ExpandGroupScans() {
 }
 
 void AscentQueue::RunChunkScans() {
-  tokens_.resize(token_count_);
+  if (tokens_.size() < token_count_) tokens_.resize(token_count_);
   const Token** next = tokens_.data();
   Chunk scratch;
   for (const ChunkScan& scan : chunk_scans_) {

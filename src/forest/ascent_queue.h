@@ -1,8 +1,8 @@
 // Computes the maxima of ascents: paths from a site toward the root.
 //
 // Walking the tour from a point in either direction, the links of its ascent are the tokens at
-// which the depth reaches a new minimum. Minimum depths alone select the groups and chunks that have
-// such tokens, so their scans are queued and prefetched.
+// which the depth reaches a new minimum. Minimum depths alone select the groups and chunks that
+// have such tokens, so their scans are queued and prefetched.
 #pragma once
 
 #include "forest/tour_reader.h"
@@ -72,7 +72,7 @@ class AscentQueue {
   std::vector<ChunkScan> chunk_scans_;
   std::vector<CacheFill> fills_;
   size_t token_count_ = 0;                    // Of chunk_scans_.
-  UninitializedVector<const Token*> tokens_;  // In their order, each toward the root.
+  std::vector<const Token*> tokens_;  // In their order, each toward the root.
 };
 
 }  // namespace spantree

@@ -115,7 +115,7 @@ SiteTokens ListSiteTokens(std::span<const Vertex> vertices) {
 
 // Writes the sites [begin, end), each with the link to its parent.
 void WriteRecords(const IndexedForest& forest, std::span<const Vertex> vertices, size_t begin,
-                size_t end, TreeBuilder& builder) {
+                  size_t end, TreeBuilder& builder) {
   std::vector<TreeSite> sites;
   std::vector<LinkRecord> links;
   sites.reserve(end - begin);
@@ -133,9 +133,9 @@ void WriteRecords(const IndexedForest& forest, std::span<const Vertex> vertices,
     const TourPosition entry_token(vertex.degree_or_entry);
     sites.push_back({id, GetPosition(vertex)});
     links.push_back({is_root ? GetKey(MakeVirtualLink(id)) : forest.links[vertex.end / 2].key,
-                   GetPosition(vertex), is_root ? 0 : GetPosition(vertices[vertex.parent]).value,
-                   is_root ? 0 : vertex.end % 2, entry_token,
-                   entry_token + (3 * vertex.subtree_size - 1)});
+                     GetPosition(vertex), is_root ? 0 : GetPosition(vertices[vertex.parent]).value,
+                     is_root ? 0 : vertex.end % 2, entry_token,
+                     entry_token + (3 * vertex.subtree_size - 1)});
   }
   builder.SetSites(sites);
   builder.SetLinks(links);

@@ -45,7 +45,8 @@ void ForestView::WriteBlocks(const BlockSink& sink) const {
     for (const auto [id, position] : sites) records.push_back({id.value, position.value});
     sink(AsBytes(records));
   };
-  GetIndexedTree().ScanTree(write_sites, [&](std::span<const LinkRecord> links) { sink(AsBytes(links)); });
+  GetIndexedTree().ScanTree(write_sites,
+                            [&](std::span<const LinkRecord> links) { sink(AsBytes(links)); });
 }
 
 ForestView ForestView::ReadBlocks(const BlockSource& source) {

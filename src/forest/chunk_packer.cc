@@ -88,7 +88,8 @@ uint32_t IdAssigner::ChooseId(std::span<const Run> runs, uint32_t member_count) 
     const MemberSource source = runs[index].source;
     if (source.member_count == 0) continue;
     uint32_t count = 0;
-    for (const Run& run : runs.subspan(index)) count += run.source.id == source.id && run.source.member_count > 0 ? run.count : 0;
+    for (const Run& run : runs.subspan(index))
+      count += run.source.id == source.id && run.source.member_count > 0 ? run.count : 0;
     if (2 * count > source.member_count && count > max_count) {
       id = source.id;
       max_count = count;

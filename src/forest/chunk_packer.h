@@ -31,7 +31,7 @@ GroupSummary WriteGroup(const ChunkList& chunks, int first, int count, uint32_t 
 // The container from which members come. Id 0 stands for none.
 struct MemberSource {
   uint32_t id = 0;
-  uint32_t member_count = 0;  // 0 if these members do not count toward inheriting the id.
+  uint32_t member_count = 0;    // 0 if these members do not count toward inheriting the id.
   bool is_replacement = false;  // These members are new, and each replaces one of that container.
 
   friend bool operator==(MemberSource, MemberSource) = default;
@@ -96,7 +96,7 @@ class ChunkPacker {
   bool TryEndGroup();
   // These require that result.
   void AppendChunks(const Group& group, uint32_t group_id, int begin, int end,
- const Group::Lanes<int16_t>& flip_counts);
+                    const Group::Lanes<int16_t>& flip_counts);
   void AppendGroups(const TourTable& table, uint32_t begin, uint32_t end);
 
   GroupList Finish();

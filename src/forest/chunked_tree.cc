@@ -135,7 +135,9 @@ UninitializedVector<TreeLink> ChunkedTree::GetTreeLinks(
     std::array<uint32_t, kStageSize> positions;
     GetReader().FindTokens(std::span(references).first(4 * count), positions.data());
     for (size_t i = 0; i < count; ++i) {
-      const auto get_position = [&](size_t field) { return TourPosition(positions[4 * i + field]); };
+      const auto get_position = [&](size_t field) {
+        return TourPosition(positions[4 * i + field]);
+      };
       links[first + i] = {ReadLink(*store_, locations[first + i]),
                           {get_position(0), get_position(2)},
                           {get_position(1), get_position(3)}};

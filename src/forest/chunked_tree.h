@@ -1,5 +1,5 @@
-// The tree and its tour at one epoch (docs/forest.md). A value that shares its memory with the trees
-// of other epochs; cheap to copy, and readable on any thread without locks.
+// The tree and its tour at one epoch (docs/forest.md). A value that shares its memory with the
+// trees of other epochs; cheap to copy, and readable on any thread without locks.
 //
 // No result depends on how the tour is divided into chunks.
 #pragma once
@@ -33,7 +33,8 @@ struct TreeEdit {
   std::span<const SiteId> new_sites;
   std::span<const TourPosition> new_site_positions;  // In the new tour.
   std::span<const LinkKey> added_links;
-  // Element 2 * i + side is of added link i: its site as in LinkEnds, and its token in the new tour.
+  // Element 2 * i + side is of added link i: its site as in LinkEnds, and its token in the new
+  // tour.
   std::span<const TourPosition> added_ends;
   std::span<const TourPosition> added_tokens;
   // For each repriced link: its location, its old state and its new key.

@@ -130,8 +130,9 @@ EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates) {
   CutVirtualLinks(forest.lookup_tree(), changed.cut_links);
   EpochCuts cuts = {.links = std::move(changed.cut_links),
                     .cheaper_links = std::move(changed.cheaper_links)};
-  cuts.cheaper_link_directory = IdDirectory(
-      0, cuts.cheaper_links.size(), [&](uint32_t index) { return cuts.cheaper_links[index].GetId(); });
+  cuts.cheaper_link_directory = IdDirectory(0, cuts.cheaper_links.size(), [&](uint32_t index) {
+    return cuts.cheaper_links[index].GetId();
+  });
   Fragments& fragments = cuts.fragments;
   fragments.count = cuts.links.size() + 1;
   fragments.tour_length = forest.GetTourLength();

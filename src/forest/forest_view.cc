@@ -24,7 +24,8 @@ std::vector<PathMaxResult> FindPathMaxima(const ChunkedTree& tree, std::span<con
 }  // namespace
 
 ForestView::ForestView(const ForestHeader& header, ChunkedTree tree)
-    : ForestView(header, std::make_shared<const LazyTree>(std::move(tree)), std::make_shared<EditState>()) {
+    : ForestView(header, std::make_shared<const LazyTree>(std::move(tree)),
+                 std::make_shared<EditState>()) {
   edit_state_->newest_tree = GetIndexedTree();
   edit_state_->base_tour_hash = header.tour_hash;
 }

@@ -23,7 +23,7 @@ struct ForestHeader {
 struct EditState {
   std::mutex delta_mutex;  // Held during ApplyDelta. It guards the next field.
   std::weak_ptr<const LazyTree> last_lazy_tree;
-  std::mutex write_mutex;  // Guards the other fields.
+  std::mutex write_mutex;                  // Guards the other fields.
   std::optional<ChunkedTree> newest_tree;  // Absent after a failed edit.
   // `newest_tree` results from this encoded delta on the tour with that hash. An empty string
   // stands for no change.
@@ -35,7 +35,8 @@ class ForestView {
  public:
   // `tree` must have a store of its own.
   ForestView(const ForestHeader& header, ChunkedTree tree);
-  ForestView(const ForestHeader& header, std::shared_ptr<const LazyTree> tree, std::shared_ptr<EditState> edit_state)
+  ForestView(const ForestHeader& header, std::shared_ptr<const LazyTree> tree,
+             std::shared_ptr<EditState> edit_state)
       : header_(header), tree_(std::move(tree)), edit_state_(std::move(edit_state)) {}
 
   // For use within src/forest.

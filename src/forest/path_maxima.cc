@@ -69,7 +69,8 @@ AncestorTree BuildAncestorTree(const TourReader& reader, std::span<const Termina
         vertices.push_back({depth, first_terminal, AncestorTree::kNoNode});
       }
       const bool is_right = vertices[stack.back()].depth == depth;
-      edges.push_back({child, stack.back(), is_right ? i : first_terminal, is_right ? kRight : kLeft});
+      edges.push_back(
+          {child, stack.back(), is_right ? i : first_terminal, is_right ? kRight : kLeft});
     }
   }
   return tree;

@@ -71,8 +71,8 @@ class RecordDirectory {
         word ^= tag * 0x0101010101010101U;
         return ~(((word & kLowBits) + kLowBits) | word | kLowBits) * 0x0002040810204081U >> 56;
       };
-      return match_bytes(LoadAcquire(tag_words[0])) |
-             (match_bytes(LoadAcquire(tag_words[1])) & 15) << 8;
+      return match_bytes(LoadAcquire(tag_words[0])) | (match_bytes(LoadAcquire(tag_words[1])) & 15)
+                                                          << 8;
     }
     void ToggleTag(int slot, uint8_t tag) {
       StoreRelease(tag_words[slot / 8], tag_words[slot / 8] ^ uint64_t{tag} << slot % 8 * 8);

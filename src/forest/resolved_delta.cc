@@ -19,7 +19,8 @@ std::vector<LinkLocation> LocateTreeLinks(const ChunkedTree& tree, size_t count,
 }
 
 std::vector<LinkLocation> LocateTreeLinks(const ChunkedTree& tree, std::span<const LinkKey> keys) {
-  return LocateTreeLinks(tree, keys.size(), [&](size_t index) { return GetTreeLinkId(keys[index]); });
+  return LocateTreeLinks(tree, keys.size(),
+                         [&](size_t index) { return GetTreeLinkId(keys[index]); });
 }
 
 UninitializedVector<LinkKey> ListKeys(std::span<const LabelledLink> links) {
@@ -52,7 +53,8 @@ ResolvedDelta ResolveDelta(const ChunkedTree& base, Delta delta) {
                ? TreeLinkId{delta.removed_links[index]}
                : GetTreeLinkId(MakeVirtualLink(delta.removed_virtual_links[index - real_count]));
   };
-  ResolvedDelta resolved = {{},
+  ResolvedDelta resolved = {
+      {},
       LocateTreeLinks(base, real_count + delta.removed_virtual_links.size(), get_removed_id),
       LocateTreeLinks(base, delta.repriced_links)};
   resolved.removed_links = base.GetTreeLinks(resolved.removed_locations);
@@ -63,19 +65,20 @@ ResolvedDelta ResolveDelta(const ChunkedTree& base, Delta delta) {
   return resolved;
 }
 
-ChunkedTree WriteDelta(const ChunkedTree& base, const ResolvedDelta& resolved, const SplicedTour& tour) {
+ChunkedTree WriteDelta(const ChunkedTree& base, const ResolvedDelta& resolved,
+                       const SplicedTour& tour) {
   const Delta& delta = resolved.delta;
   return base.ApplyEdit({.intervals = tour.intervals,
-                           .removed_links = resolved.removed_locations,
-                           .reclaimed_sites = delta.reclaimed_sites,
-                           .new_sites = delta.new_sites,
-                           .new_site_positions = tour.new_site_positions,
-                           .added_links = ListKeys(delta.added_links),
-                           .added_ends = resolved.added_ends.positions,
-                           .added_tokens = tour.added_tokens,
-                           .repriced_locations = resolved.repriced_locations,
-                           .repriced_links = resolved.repriced_links,
-                           .repriced_keys = delta.repriced_links});
+                         .removed_links = resolved.removed_locations,
+                         .reclaimed_sites = delta.reclaimed_sites,
+                         .new_sites = delta.new_sites,
+                         .new_site_positions = tour.new_site_positions,
+                         .added_links = ListKeys(delta.added_links),
+                         .added_ends = resolved.added_ends.positions,
+                         .added_tokens = tour.added_tokens,
+                         .repriced_locations = resolved.repriced_locations,
+                         .repriced_links = resolved.repriced_links,
+                         .repriced_keys = delta.repriced_links});
 }
 
 ChunkedTree RevertDelta(const ChunkedTree& base, const Delta& delta, const ChunkedTree& tree) {

@@ -158,7 +158,7 @@ int TourReader::FindMinDepth(const Cursor& left, const Cursor& right) const {
     for (int16_t lane = 0; lane <= Group::kCapacity; ++lane) {
       const int16_t depth = group.min_depths[lane];
       minimum = std::min<int16_t>(minimum,
-                                  (lane > lane_before) & (lane < lane_after) ? depth : INT16_MAX);
+                                  ((lane > lane_before) & (lane < lane_after)) != 0 ? depth : INT16_MAX);
     }
     return table.GetEntry(rank).depth + minimum;
   };

@@ -42,7 +42,8 @@ struct TourReader {
   }
   const StoredLink& GetLink(Token token) const { return store.links[GetReference(token) / 2]; }
 
-  // Returns the chunk's tags with `closer_count` unmatched closers, which may be a copy in `scratch`.
+  // Returns the chunk's tags with `closer_count` unmatched closers, which may be a copy in
+  // `scratch`.
   static const uint8_t* GetTags(const Chunk& chunk, int size, int closer_count, Chunk& scratch) {
     if (closer_count == chunk.closer_count) return chunk.tags.data();
     scratch.tags = chunk.tags;

@@ -11,8 +11,7 @@ std::vector<int32_t> AllocateMinDepths(size_t count) {
 
 }  // namespace
 
-TourTable::TourTable(std::span<const GroupList> parts, Garbage garbage,
-                     TourStore& store)
+TourTable::TourTable(std::span<const GroupList> parts, Garbage garbage, TourStore& store)
     : sequence_(garbage.death),
       site_directory_(store.site_directory),
       link_directory_(store.link_directory),

@@ -111,10 +111,7 @@ struct OffsetSet {
   }
 };
 
-}  // namespace tag_vectors
-
 inline UnmatchedCounts CountUnmatched(const uint8_t* tags, int count) {
-  using namespace tag_vectors;
   Vector depths = {};
   Vector minima = {};
   for (; count > 0; count -= kTagVectorSize, tags += kTagVectorSize) {
@@ -129,7 +126,6 @@ inline UnmatchedCounts CountUnmatched(const uint8_t* tags, int count) {
 // root, and calls visit(offset from `tags`) for the next `visit_count`, which must exist.
 template <Direction kDirection, class Visit>
 void VisitAscent(const uint8_t* tags, int count, int skip_count, int visit_count, Visit visit) {
-  using namespace tag_vectors;
   Vector depths = BroadcastValue(skip_count);
   Vector minima = {};
   OffsetSet offsets;
@@ -163,7 +159,6 @@ inline void FlipTags(uint8_t* tags, int count, int flip_count) {
 // only as an opener does from a closer.
 template <int kCapacity, class Visit>
 void VisitMatchingTags(const uint8_t* tags, int count, uint8_t tag, Visit visit) {
-  using namespace tag_vectors;
   OffsetSet offsets;
 #pragma GCC unroll 8
   for (int offset = 0; offset < kCapacity; offset += kTagVectorSize) {
@@ -173,5 +168,12 @@ void VisitMatchingTags(const uint8_t* tags, int count, uint8_t tag, Visit visit)
   }
   while (!offsets.IsEmpty()) visit(offsets.TakeLowestOffset());
 }
+
+}  // namespace tag_vectors
+
+using tag_vectors::CountUnmatched;
+using tag_vectors::FlipTags;
+using tag_vectors::VisitAscent;
+using tag_vectors::VisitMatchingTags;
 
 }  // namespace spantree

@@ -166,9 +166,10 @@ class PieceWriter {
   }
 
   void SeekReplacedToken(const Cursor& cursor) {
-    next_replaced_ = FindToken(edit_.replaced_tokens,
-                               reader_.table.GetEntry(cursor.rank).start +
-                                   reader_.GetGroup(cursor.rank).starts[cursor.lane] + cursor.offset);
+    next_replaced_ =
+        FindToken(edit_.replaced_tokens, reader_.table.GetEntry(cursor.rank).start +
+                                             reader_.GetGroup(cursor.rank).starts[cursor.lane] +
+                                             cursor.offset);
   }
 
   void WriteGroups(const Piece& piece, Part part) {
@@ -272,7 +273,8 @@ class PieceWriter {
     for (; next_replaced_->position < start + end; ++next_replaced_) {
       const auto offset = static_cast<int>(next_replaced_->position - start);
       append_tokens(offset);
-      packer_.AppendToken(next_replaced_->token, GetTokenKind(tags[offset]), {source.id, source.member_count, /*is_replacement=*/true});
+      packer_.AppendToken(next_replaced_->token, GetTokenKind(tags[offset]),
+                          {source.id, source.member_count, /*is_replacement=*/true});
       begin = offset + 1;
     }
     append_tokens(end);
@@ -339,8 +341,8 @@ void ListReplaced(const TourReader& reader, std::span<const uint32_t> shared_mas
 
 }  // namespace
 
-std::vector<GroupList> WriteTour(const TourTable& table, const TourEdit& edit,
-                                                 TourStore& store, Garbage& garbage) {
+std::vector<GroupList> WriteTour(const TourTable& table, const TourEdit& edit, TourStore& store,
+                                 Garbage& garbage) {
   using Part = PieceWriter::Part;
   const TourReader reader = {store, table};
   const UninitializedVector<Piece> pieces = OrientPieces(reader, edit.intervals);

@@ -22,7 +22,7 @@ struct TourEdit {
 
 // Returns the new groups in order, and adds what they replace to `garbage`, whose death is the new
 // sequence. `table` must be the newest version of `store`.
-std::vector<GroupList> WriteTour(const TourTable& table, const TourEdit& edit,
-                                                 TourStore& store, Garbage& garbage);
+std::vector<GroupList> WriteTour(const TourTable& table, const TourEdit& edit, TourStore& store,
+                                 Garbage& garbage);
 
 }  // namespace spantree

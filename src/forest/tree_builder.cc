@@ -28,8 +28,8 @@ void PlaceTokens(uint32_t index, TourStore& store) {
 
 GroupSummary BuildGroup(uint32_t rank, uint32_t tour_length, TourStore& store) {
   ChunkList chunks;
-  for (uint32_t start = rank * kGroupSize * kChunkSize; std::cmp_less(chunks.count, kGroupSize) && start < tour_length;
-       start += kChunkSize) {
+  for (uint32_t start = rank * kGroupSize * kChunkSize;
+       std::cmp_less(chunks.count, kGroupSize) && start < tour_length; start += kChunkSize) {
     const uint32_t index = start / kChunkSize + 1;
     const auto size = static_cast<int>(std::min(kChunkSize, tour_length - start));
     const UnmatchedCounts unmatched = CountUnmatched(store.chunks[index].tags.data(), size);

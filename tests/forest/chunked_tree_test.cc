@@ -113,6 +113,7 @@ class ChunkedTreeTest : public testing::TestWithParam<TreeOptions> {
     std::vector<Update> updates = DrawUpdates();
     updates.insert(updates.end(), last_updates.rbegin(), last_updates.rend());
     std::vector<Query> queries;
+    queries.reserve(updates.size());
     for (const Update& update : updates) queries.emplace_back(InTreeQuery{update.link.id});
     std::vector<SiteId> sites(GetParam().site_count * 21 / 20);
     for (size_t site = 0; site < sites.size(); ++site) sites[site] = SiteId(site);
@@ -163,12 +164,13 @@ class ChunkedTreeTest : public testing::TestWithParam<TreeOptions> {
     Snapshot snapshot = {forest->GetView(), model.tree()};
     for (int index = 0; index < 300; ++index) {
       const SiteId site = snapshot.sites.emplace_back(DrawSite());
-      snapshot.queries.insert(snapshot.queries.end(),
-                              {PathMaxQuery{site, DrawSite()},
-                               PathMaxQuery{site, SiteId(site.value + random() % 200)},
-                               InTreeQuery{LinkId(random() % (link_count + link_count / 4))}});
+      snapshot.queries.insert(
+          snapshot.queries.end(),
+          {PathMaxQuery{site, DrawSite()}, PathMaxQuery{site, SiteId(site.value + random() % 200)},
+           InTreeQuery{LinkId(random() % (link_count + link_count / 4))}});
     }
-    for (const Query& query : snapshot.queries) snapshot.answers.push_back(model.AnswerQuery(query));
+    for (const Query& query : snapshot.queries)
+      snapshot.answers.push_back(model.AnswerQuery(query));
     snapshot.positions = snapshot.view->GetPositions(snapshot.sites);
     snapshot.checkpoint = WriteCheckpoint(*snapshot.view);
     return snapshot;
@@ -203,11 +205,13 @@ TEST_P(ChunkedTreeTest, OldAndNewViewsEqualTheModel) {
 TEST_P(ChunkedTreeTest, ReadersRunDuringEpochs) {
   std::mutex mutex;
   auto newest = std::make_shared<const Snapshot>(TakeSnapshot());
+  const auto get_newest = [&] {
+ const std::scoped_lock lock(mutex);
+ return newest;
+ };
   const auto read_snapshots = [&](const std::stop_token& stop_token, int repeat_count) {
     while (!stop_token.stop_requested()) {
-      std::unique_lock lock(mutex);
-      const std::shared_ptr<const Snapshot> snapshot = newest;
-      lock.unlock();
+      const std::shared_ptr<const Snapshot> snapshot = get_newest();
       for (int i = 0; i < repeat_count && !stop_token.stop_requested(); ++i) {
         snapshot->CheckQueries();
       }
@@ -230,7 +234,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         TreeOptions{"Random", Shape::kRandom}, TreeOptions{"Path", Shape::kPath},
         TreeOptions{"Hubs", Shape::kHubs}, TreeOptions{"Components", Shape::kComponents},
-        TreeOptions{.name = "CaterpillarOnThreads", .shape = Shape::kCaterpillar, .thread_count = 3},
+        TreeOptions{
+            .name = "CaterpillarOnThreads", .shape = Shape::kCaterpillar, .thread_count = 3},
         TreeOptions{.name = "PathWithTies", .shape = Shape::kPath, .cost_count = 2},
         TreeOptions{"CloseCosts", Shape::kCaterpillar, 3000, 1'000'000'000'000'000, 100}),
     testing::PrintToStringParamName());
