@@ -71,7 +71,7 @@ class AscentQueue {
   std::vector<GroupScan> group_scans_;
   std::vector<ChunkScan> chunk_scans_;
   std::vector<CacheFill> fills_;
-  size_t token_count_ = 0;                    // Of chunk_scans_.
+  size_t token_count_ = 0;            // Of chunk_scans_.
   std::vector<const Token*> tokens_;  // In their order, each toward the root.
 };
 

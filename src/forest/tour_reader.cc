@@ -157,8 +157,8 @@ int TourReader::FindMinDepth(const Cursor& left, const Cursor& right) const {
     int16_t minimum = INT16_MAX;
     for (int16_t lane = 0; lane <= Group::kCapacity; ++lane) {
       const int16_t depth = group.min_depths[lane];
-      minimum = std::min<int16_t>(minimum,
-                                  ((lane > lane_before) & (lane < lane_after)) != 0 ? depth : INT16_MAX);
+      minimum = std::min<int16_t>(
+          minimum, ((lane > lane_before) & (lane < lane_after)) != 0 ? depth : INT16_MAX);
     }
     return table.GetEntry(rank).depth + minimum;
   };

@@ -206,9 +206,9 @@ TEST_P(ChunkedTreeTest, ReadersRunDuringEpochs) {
   std::mutex mutex;
   auto newest = std::make_shared<const Snapshot>(TakeSnapshot());
   const auto get_newest = [&] {
- const std::scoped_lock lock(mutex);
- return newest;
- };
+    const std::scoped_lock lock(mutex);
+    return newest;
+  };
   const auto read_snapshots = [&](const std::stop_token& stop_token, int repeat_count) {
     while (!stop_token.stop_requested()) {
       const std::shared_ptr<const Snapshot> snapshot = get_newest();

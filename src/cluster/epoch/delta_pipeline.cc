@@ -206,7 +206,8 @@ void DeltaPipeline::ReplayBatch() {
     batch->epochs.push_back({.delta = delta, .is_committed = true});
   }
   runtime_.RunInBackground(
-      Lane::kEpoch, [&runtime = runtime_, forest = forest_, batch] {
+      Lane::kEpoch,
+      [&runtime = runtime_, forest = forest_, batch] {
         for (PendingEpoch& epoch : batch->epochs) {
           const AppliedDelta applied = ApplyDelta(runtime, *epoch.delta, *forest);
           epoch.view = forest->GetView();

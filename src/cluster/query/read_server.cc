@@ -1,8 +1,8 @@
 #include "cluster/query/read_server.h"
 
-#include "cluster/topology/sizing.h"
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
+#include "cluster/topology/sizing.h"
 #include "forest/tree_path.h"
 #include "graph/array_codec.h"
 
@@ -100,7 +100,10 @@ void ForestReadServer::AnswerRequest(const Caller& caller, wire::ForestRequest r
   if (!replica) {
     context_.SendAnswer(caller, replica.error());
   } else if (request.has_export_cursor()) {
-    views_.WaitForIndex(replica->view, [this, caller, view = replica->view, cursor = request.export_cursor()] { SendExportPage(caller, view, cursor); });
+    views_.WaitForIndex(replica->view,
+                        [this, caller, view = replica->view, cursor = request.export_cursor()] {
+                          SendExportPage(caller, view, cursor);
+                        });
   } else if (request.has_link_selection()) {
     analysis_server_.SelectLinks(caller, request);
   } else if (request.analysis().has_path()) {

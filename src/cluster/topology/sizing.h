@@ -11,7 +11,7 @@
 namespace spantree {
 
 // What a replica reports as its memory, which a node must have free to receive it.
-inline constexpr uint64_t kMemoryBytesPerSite = 128;  // Without the history.
+inline constexpr uint64_t kMemoryBytesPerSite = 128;   // Without the history.
 inline constexpr uint64_t kRetainedBytesPerSite = 16;  // The part of that for older views.
 inline constexpr uint64_t kMemoryBytesPerLink = 100;
 // The large arrays of an indexed link store with its pending splices, and what its compaction adds.
