@@ -305,6 +305,22 @@ TEST(ForestBuildTest, DependsOnlyOnTheSetOfLinks) {
   EXPECT_THAT(ReadSortedLinks(*Forest::Build({}, Epoch(1), Version(1))->GetView()), IsEmpty());
 }
 
+// The hash is that of the blocks that the layered forest wrote.
+TEST(ForestBuildTest, CheckpointEqualsThatOfEarlierReleases) {
+  std::mt19937_64 random(2);
+  std::vector<Link> links;
+  for (uint64_t site = 1; site < 20'000; ++site) {
+    const uint64_t parent = site - 1 - random() % std::min<uint64_t>(site, 30);
+    if (site % 900 != 0) links.push_back(MakeLink(site, site, parent, site * 7 % 1000));
+  }
+  uint64_t hash = 0;
+  for (const std::string& block : WriteCheckpoint(*Forest::Build(links, {}, {})->GetView())) {
+    hash = MixBits(hash + block.size());
+    for (const char byte : block) hash = MixBits(hash + static_cast<uint8_t>(byte));
+  }
+  EXPECT_EQ(hash, 9702743223442561855U);
+}
+
 TEST(ForestBuildTest, RejectsCycle) {
   EXPECT_THAT([] { Forest::Build({MakeLink(1, 1, 2, 1), MakeLink(2, 2, 1, 1)}, {}, {}); },
               ThrowsMessage<InvariantViolation>(HasSubstr("cycle")));
