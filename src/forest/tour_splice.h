@@ -13,10 +13,7 @@
 namespace spantree {
 
 struct SplicedTour {
-  // At most 6 pieces per swap, 3 if it moves a leaf, and 2 per new leaf.
-  Splice splice;
-  // The same for the sites of both tours, with gaps for the tokens that left.
-  Splice site_splice;
+  Splice splice;  // Translates the tokens of both tours. It has gaps for those that left.
   // Element 2 * i + side is TreeLink::tokens[side] of added link i.
   std::vector<TourPosition> added_tokens;
   std::vector<TourPosition> new_site_positions;
