@@ -37,6 +37,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [layer-merges](layer-merges.md): Cheaper merges
 - [rebuild-stalls](rebuild-stalls.md): Lag during a base rebuild at 40M sites
 - [forest-memory](forest-memory.md): Peak bytes per site
+- [chunked-forest](chunked-forest.md): Copy-on-write chunks against the layers
 
 ## Shards
 
