@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "graph/parallel_for.h"
 #include "shard/merge_policy.h"
 #include "shard/search_budget.h"
 
@@ -15,14 +14,11 @@ constexpr double kLazyCostDecayPerEpoch = 0.995;
 // Estimates from bench/shard.
 constexpr uint64_t kFullScanSetupNs = 50'000;
 constexpr uint64_t kFullScanNsPerLink = 4;
-// The full scan gains up to this factor more from the compute threads than an index search does.
-constexpr size_t kMaxFullScanSpeedup = 2;
 // What a splice piece costs a lazy store, in merges, searches and indexing.
 constexpr uint64_t kLazyNsPerPiece = 1000;
 
 uint64_t EstimateFullScanNs(uint64_t link_count) {
-  const size_t speedup = std::min(GetComputeThreadCount(), kMaxFullScanSpeedup);
-  return kFullScanSetupNs + kFullScanNsPerLink * link_count / speedup;
+  return kFullScanSetupNs + kFullScanNsPerLink * link_count;
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ TEST(SearchPolicyTest, SmallEpochsKeepTheIndexOnManyThreads) {
     SearchPolicy policy;
     for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(500, kSlotLinkCount);
     EXPECT_FALSE(policy.IsEager()) << "thread_count=" << thread_count;
-    for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(5000, kSlotLinkCount);
+    for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(10'000, kSlotLinkCount);
     EXPECT_TRUE(policy.IsEager()) << "thread_count=" << thread_count;
   }
   SetComputeThreadCount(1);
