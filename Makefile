@@ -12,6 +12,8 @@ FIRST_SEED ?= 1
 FUZZ_SECONDS ?= 60
 FUZZ_TARGETS ?= $$(bin/spantree_fuzz)
 THREADED_TESTS := graph_test forest_test shard_test net_test
+# The processes among which each of those is divided. In one, shard_test takes 14 minutes.
+TSAN_SHARD_COUNT := 16
 
 # Debian's Python modules are installed for this interpreter only.
 PYTHON := /usr/bin/python3
@@ -68,8 +70,10 @@ build-tsan: build/tsan/build.ninja
 
 # The property tests use one thread, and would take minutes.
 test-tsan: test-packages build-tsan
-	printf 'build/tsan/bin/%s\n' $(THREADED_TESTS) | \
-		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1 '--gtest_filter=-*PropertyTest*'
+	for index in $$(seq 0 $$(($(TSAN_SHARD_COUNT) - 1))); do \
+		printf "GTEST_SHARD_INDEX=$$index build/tsan/bin/%s\n" $(THREADED_TESTS); done | \
+		GTEST_TOTAL_SHARDS=$(TSAN_SHARD_COUNT) GTEST_BRIEF=1 GTEST_FILTER='-*PropertyTest*' \
+		xargs -P $(TEST_JOBS) -L 1 timeout 900 env
 	SPANTREE_BINARY=$(CURDIR)/build/tsan/bin/spantree \
 		$(PYTHON) -m pytest tests/integration/test_concurrent_operations.py
 

@@ -37,6 +37,11 @@ With 1,196 Python tests, whose durations add up to 2,828 s, the Python stage was
 
 A file's long tests no longer queue behind each other. The whole of `.ci/run` took 722 s on 32 cores at commit 7eac762.
 
+## ThreadSanitizer in shards
+
+With the range index, `shard_test` took 823 s under ThreadSanitizer on a loaded machine, against a timeout of 900 s. Each test program now runs as 16
+GoogleTest shards, and `make test-tsan` took 159 s beside other load, with all of its 275 tests.
+
 ## Not done
 
 - Linking Debian's shared fmt into the sanitizer build only was the first attempt. It leaves the cost in
