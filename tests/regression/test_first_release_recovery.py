@@ -472,6 +472,15 @@ def test_plan_reports_that_only_discarded_checkpoints_remain(cluster, flags):
         check_promise(link_ids == KEPT_LINK_IDS, link_ids)
 
 
+@mark_known_issue("the report does not say that the only checkpoint of a slot cannot be verified")
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_plan_does_not_claim_no_loss_with_an_unverifiable_checkpoint(cluster):
+    """Node 3, the only surviving shard node, has discarded links, but its map does not show it."""
+    cluster.separate_roles()
+    plan = cluster.plan_recovery(range(4))
+    check_promise("show no loss" not in plan.stdout, plan.stdout)
+
+
 @mark_known_issue("an empty checkpoint of an earlier release may be that of another slot")
 @pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
 def test_empty_slot_loads_without_its_other_replicas(cluster):
