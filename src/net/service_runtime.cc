@@ -42,6 +42,7 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "path", /*is_background=*/true),
              CreateLane(kind, "index"),
              CreateLane(kind, "epoch"),
+             CreateLane(kind, "overlap"),
              CreateLane(kind, "routing"),
              CreateLane(kind, "label")},
       local_{{options.node, kind}, options.tls, options.get_generation_id} {
