@@ -7,6 +7,7 @@
 #include "cluster/query/query_service.h"
 #include "cluster/slot/shard_service.h"
 #include "cluster/topology/sizing.h"
+#include "io/memory_account.h"
 
 namespace spantree {
 namespace {
@@ -43,6 +44,7 @@ Node::~Node() = default;
 
 std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
   const ServiceKind kind = runtime.GetAddress().service;
+  runtime.GetMemoryAccount()->SetThreshold(context_.options.max_memory_utilization);
   if (kind == ServiceKind::kMonitor) return context_.failure_monitor.CreateService(runtime);
   const bool holds_replicas =
       kind == ServiceKind::kForest || kind == ServiceKind::kShard || kind == ServiceKind::kQuery;

@@ -91,8 +91,10 @@ std::optional<Error> Connection::ReserveBytes(size_t byte_count) {
   if (is_excess_reader_ && byte_count >= kMinRefusableResponseBytes) return DescribeReaderLimit();
   const size_t limit = GetMaxBufferedBytes();
   // A result of any size has to succeed on an idle node.
-  if (result_reservation_->TryResize(std::min(byte_count, limit / 2))) return std::nullopt;
-  return DescribeLimit(limit, "buffered bytes");
+  if (!result_reservation_->TryResize(std::min(byte_count, limit / 2))) {
+    return DescribeLimit(limit, "buffered bytes");
+  }
+  return memory_reservation_->TryResize(body_bytes_ + byte_count);
 }
 
 std::optional<Error> Connection::ReserveStream() {
@@ -108,6 +110,10 @@ void Connection::StartReservations(RequestClass request_class) {
     reservation->emplace(context_.counters.buffered_bytes[index],
                          client_gauges_->buffered_bytes[index], GetMaxBufferedBytes());
   }
+  memory_reservation_.emplace(context_.options.memory_account, request_class == RequestClass::kWrite
+                                                                   ? MemoryUse::kWrite
+                                                                   : MemoryUse::kRead);
+  body_bytes_ = 0;
   is_excess_reader_ = !reader_reservation_.TryResize(request_class == RequestClass::kWrite ? 0 : 1);
   keep_alive_ = keep_alive_ && !is_excess_reader_;
 }
@@ -199,6 +205,7 @@ Awaitable<> Connection::ServeRequests() {
     is_open = co_await ServeRequest();
     body_reservation_.reset();
     result_reservation_.reset();
+    memory_reservation_.reset();
     stream_reservation_.TryResize(0);
     active_request_.reset();
     first_call_time_.reset();
@@ -242,7 +249,14 @@ Awaitable<bool> Connection::ServeRequest() {
   is_head_request_ = message.method() == http::verb::head;
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());
-  if (!parser.is_done()) error = co_await ReadBody(parser);
+  if (!parser.is_done()) {
+    const Result<error_code> result = co_await ReadBody(parser);
+    if (!result) {
+      std::string().swap(message.body());
+      co_return co_await RejectRequest(result.error());
+    }
+    error = *result;
+  }
   if (IsMalformedRequest(error)) co_return co_await RejectRequest(DescribeReadError(error));
   if (error) co_return false;
   body_reservation_->TryResize(message.body().size());
@@ -315,24 +329,34 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
   return Error{wire::INVALID_ARGUMENT, error.what()};
 }
 
-Awaitable<error_code> Connection::ReadBody(Parser& parser) {
+// Memory is reserved as the body arrives, so a slow upload holds only what it has sent.
+Awaitable<Result<error_code>> Connection::ReadBody(Parser& parser) {
   // An HTTP/1.0 client would take it for the final response.
   if (parser.get().version() >= 11 &&
       boost::iequals(parser.get()[http::field::expect], "100-continue")) {
     const std::array<std::string_view, 3> buffers = {"HTTP/1.1 100 Continue\r\n\r\n"};
     co_await WriteBuffers(buffers);
   }
-  // Beast reads no more than the buffer's spare capacity, or 512 bytes, at a time.
-  read_buffer_.reserve(std::min(kBodyReadBytes, parser.content_length().value_or(kBodyReadBytes)));
+  const size_t max_body_bytes = parser.content_length().value_or(context_.options.max_body_bytes);
+  const size_t buffer_bytes = std::min(kBodyReadBytes, max_body_bytes);
   parser.eager(true);
   error_code error;
   for (size_t next_part_offset = 0; !error && !parser.is_done();) {
     if (const size_t offset = parser.get().body().size(); offset >= next_part_offset) {
       next_part_offset = offset + kTransferPartBytes;
       deadline_ = Clock::now() + context_.options.transfer_timeout;
+      // The last read of a part can pass its end by the size of the buffer.
+      body_bytes_ = std::min(next_part_offset + buffer_bytes, max_body_bytes) + buffer_bytes;
+      memory_reservation_->MarkAllocated();
+      if (const auto refusal = memory_reservation_->TryResize(body_bytes_)) co_return *refusal;
+      // Beast reads no more than the buffer's spare capacity, or 512 bytes, at a time.
+      read_buffer_.reserve(buffer_bytes);
     }
     error = std::get<0>(co_await http::async_read_some(stream_, read_buffer_, parser, kAwaitTuple));
   }
+  memory_reservation_->MarkAllocated();
+  // An idle connection has no reservation.
+  if (read_buffer_.capacity() > kMaxHeaderBytes) read_buffer_.shrink_to_fit();
   co_return error;
 }
 
@@ -363,6 +387,7 @@ Awaitable<bool> Connection::FinishRequest(std::optional<Response> response) {
       response->body.size() >= kMinRefusableResponseBytes) {
     if (const auto error = ReserveBytes(response->body.size()))
       response = MakeErrorResponse(*error);
+    memory_reservation_->MarkAllocated();
   }
   const bool is_written = co_await WriteResponse(*response);
   co_return (is_written && keep_alive_);
@@ -376,10 +401,14 @@ Awaitable<bool> Connection::RejectRequest(Error error) {
   active_request_.reset();
   stream_.ShutDownWrites();
   deadline_ = Clock::now() + kLingerTimeout;
+  memory_reservation_.reset();
   read_buffer_.clear();
+  read_buffer_.shrink_to_fit();
+  // The connections of a thread share it, so that a refused request holds no memory.
+  thread_local std::vector<char> discarded_bytes(kBodyReadBytes);
   for (error_code read_error; !read_error;) {
-    read_error = std::get<0>(co_await stream_.socket().async_read_some(
-        read_buffer_.prepare(kBodyReadBytes), kAwaitTuple));
+    read_error = std::get<0>(
+        co_await stream_.socket().async_read_some(asio::buffer(discarded_bytes), kAwaitTuple));
   }
   co_return false;
 }

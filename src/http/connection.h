@@ -28,7 +28,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Start();
 
   // Declares the memory that the handler now holds besides the request body, in place of the amount
-  // declared before. A response replaces it. Returns OVERLOADED if the node cannot afford it.
+  // declared before. A response replaces it. Returns the refusal if the node cannot afford it.
   std::optional<Error> ReserveBytes(size_t byte_count);
   // A handler calls this before the work for a streamed response.
   std::optional<Error> ReserveStream();
@@ -116,7 +116,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::system::error_code ParseHeader(Parser& parser);
   // Decides before the body is read.
   Result<RequestTarget> AdmitRequest(const Parser& parser);
-  Awaitable<boost::system::error_code> ReadBody(Parser& parser);
+  // Returns the refusal of the request, or the connection's error code.
+  Awaitable<Result<boost::system::error_code>> ReadBody(Parser& parser);
   Error DescribeReadError(boost::system::error_code error) const;
   HandlerResult RunHandler(Parser::value_type& message, RequestTarget target);
   void HandleRefusalAtVersionFloor(Response& response);
@@ -154,6 +155,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_excess_reader_ = false;
   std::optional<Reservation> body_reservation_;
   std::optional<Reservation> result_reservation_;
+  std::optional<MemoryReservation> memory_reservation_;  // For the body and the result.
+  uint64_t body_bytes_ = 0;
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;

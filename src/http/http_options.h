@@ -6,6 +6,7 @@
 
 #include "cluster/gateway/api.h"
 #include "io/descriptor_limit.h"
+#include "io/memory_account.h"
 #include "security/tls_context.h"
 #include "security/tokens.h"
 
@@ -35,6 +36,10 @@ struct HttpServerOptions {
   // Without TLS, a Host header with any other domain name is refused.
   std::vector<std::string> allowed_hosts;
   UrlReplacements url_replacements;
+
+  // The node's account, in which the buffered bytes are reserved too. The default refuses nothing.
+  std::shared_ptr<MemoryAccount> memory_account =
+      std::make_shared<MemoryAccount>(UINT64_MAX / 2, [](uint64_t, uint64_t) { return 0; });
 
   // docs/limits.md describes these.
   size_t max_connections = std::min<size_t>(4096, GetDescriptorLimit() / 2);

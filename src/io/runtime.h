@@ -10,12 +10,15 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "io/file_system.h"
 #include "wire/message.pb.h"
 
 namespace spantree {
+
+class MemoryAccount;
 
 using NodeId = uint32_t;  // Assigned when the node joins, and never reused.
 using Duration = std::chrono::microseconds;
@@ -119,11 +122,8 @@ class Runtime {
   // second.
   virtual double GetMemoryUtilization() = 0;
   virtual uint64_t GetMemoryLimitBytes() const = 0;
-  // The node's memory use while all its services rebuild their large arrays, which for this service
-  // take `peak_array_bytes`. A result above `max_bytes` includes no memory that could be released.
-  virtual uint64_t MeasureRequiredMemory(uint64_t /*peak_array_bytes*/, uint64_t /*max_bytes*/) {
-    return GetMemoryUtilization() * GetMemoryLimitBytes();
-  }
+  // The same for all services of the node.
+  virtual const std::shared_ptr<MemoryAccount>& GetMemoryAccount() const = 0;
   // For metrics only. Zero unless the runtime measures it.
   virtual ResourceUsage GetResourceUsage() { return {}; }
 };

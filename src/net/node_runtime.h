@@ -49,10 +49,13 @@ class NodeRuntime {
   // Joins all threads, then destroys the services.
   void Stop();
 
+  const std::shared_ptr<MemoryAccount>& memory_account() const { return memory_account_; }
+
  private:
   void HandleConnection(AcceptedConnection connection);
 
   NodeRuntimeOptions options_;
+  std::shared_ptr<MemoryAccount> memory_account_;
   std::map<ServiceKind, std::unique_ptr<ServiceRuntime>> services_;
   std::unique_ptr<PeerListener> listener_;
 };

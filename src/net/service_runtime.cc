@@ -23,9 +23,11 @@ WorkerThread CreateLane(ServiceKind kind, std::string_view lane_name, bool is_ba
 
 ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind kind,
                                const LocalServices& local_services,
+                               std::shared_ptr<MemoryAccount> memory,
                                const ServiceFactory& create_service)
     : options_(options),
       local_services_(local_services),
+      memory_(std::move(memory)),
       random_engine_(CreateRandomEngine()),
       boot_id_(random_engine_()),
       file_system_(std::ranges::count(kServiceKinds, kind) == 0
@@ -123,14 +125,6 @@ void ServiceRuntime::RunInBackground(Lane lane, Task work, Task done) {
 double ServiceRuntime::GetMemoryUtilization() {
   return std::min(1.0, static_cast<double>(GetResidentBytes()) /
                            static_cast<double>(options_.memory_limit_bytes));
-}
-
-uint64_t ServiceRuntime::MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) {
-  peak_array_bytes_ = peak_array_bytes;
-  uint64_t total_peak_bytes = 0;
-  for (const auto& [kind, service] : local_services_)
-    total_peak_bytes += service->peak_array_bytes_;
-  return MeasureRequiredBytes(total_peak_bytes, max_bytes);
 }
 
 ResourceUsage ServiceRuntime::GetResourceUsage() {

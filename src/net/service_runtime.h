@@ -19,7 +19,8 @@ class ServiceRuntime final : public Runtime {
 
   // `options` and `local_services` outlive this object and do not change after Start.
   ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind kind,
-                 const LocalServices& local_services, const ServiceFactory& create_service);
+                 const LocalServices& local_services, std::shared_ptr<MemoryAccount> memory,
+                 const ServiceFactory& create_service);
 
   void Start();
   void StopThreads();
@@ -45,7 +46,7 @@ class ServiceRuntime final : public Runtime {
   FileSystem& GetFileSystem() override { return *file_system_; }
   double GetMemoryUtilization() override;
   uint64_t GetMemoryLimitBytes() const override { return options_.memory_limit_bytes; }
-  uint64_t MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) override;
+  const std::shared_ptr<MemoryAccount>& GetMemoryAccount() const override { return memory_; }
   ResourceUsage GetResourceUsage() override;
 
  private:
@@ -55,6 +56,7 @@ class ServiceRuntime final : public Runtime {
 
   const NodeRuntimeOptions& options_;
   const LocalServices& local_services_;
+  const std::shared_ptr<MemoryAccount> memory_;
   std::mt19937_64 random_engine_;
   const uint64_t boot_id_;
   const std::unique_ptr<FileSystem> file_system_;
@@ -63,7 +65,6 @@ class ServiceRuntime final : public Runtime {
   std::array<WorkerThread, kLaneCount> lanes_;  // Indexed by Lane.
   std::map<Address, PeerChannel> channels_;
   std::atomic<size_t> posted_message_bytes_ = 0;
-  std::atomic<uint64_t> peak_array_bytes_ = 0;
   LocalEndpoint local_;
 };
 

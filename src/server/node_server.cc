@@ -145,8 +145,10 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
 
 HttpServerOptions GetMemberHttpOptions(const NodeServerOptions& options,
                                        const NodeCredentials& credentials,
-                                       const Membership& membership, const Witness& witness) {
+                                       const Membership& membership, const Witness& witness,
+                                       const NodeRuntime& runtime) {
   HttpServerOptions http_options = GetHttpOptions(options, credentials, membership.node);
+  http_options.memory_account = runtime.memory_account();
   http_options.cluster_id = membership.placement.cluster_id();
   http_options.get_generation_id = [&witness] { return witness.generation_id(); };
   http_options.continues_generation = [&witness](uint64_t generation_id) {
@@ -183,7 +185,8 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       runtime_(GetMemberRuntimeOptions(options, credentials_, membership_, node_.witness()),
                kAllServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetMemberHttpOptions(options, credentials_, membership_, node_.witness()), WaitForApi(),
+          GetMemberHttpOptions(options, credentials_, membership_, node_.witness(), runtime_),
+          WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());

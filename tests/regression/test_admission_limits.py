@@ -208,7 +208,6 @@ def test_small_forest_node_that_reports_no_progress_limits_the_puts_only_briefly
         )
 
 
-@mark_known_issue("the limit on buffered bytes does not follow the memory limit", is_strict=False)
 def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
@@ -220,7 +219,7 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
             # The node buffers the body while it waits for the last byte.
             connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
         peak_mib = read_peak_mib(cluster)
-    check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")
+    assert peak_mib <= MEMORY_LIMIT_MIB
 
 
 @mark_known_issue("an epoch cannot be smaller than one request", is_strict=False)

@@ -44,6 +44,9 @@ class MonitoredService : public Service, private Runtime {
   FileSystem& GetFileSystem() override { return runtime_.GetFileSystem(); }
   double GetMemoryUtilization() override { return 0; }
   uint64_t GetMemoryLimitBytes() const override { return 0; }
+  const std::shared_ptr<MemoryAccount>& GetMemoryAccount() const override {
+    return runtime_.GetMemoryAccount();
+  }
 
   Runtime& runtime_;
   FailureMonitor& monitor_;

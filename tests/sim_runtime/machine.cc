@@ -5,8 +5,11 @@
 #include <utility>
 
 #include "graph/check.h"
+#include "io/memory_account.h"
 
 namespace spantree::sim {
+
+constexpr uint64_t kMemoryLimitBytes = uint64_t{4} << 30;
 
 class Machine::ServiceRuntime final : public Runtime {
  public:
@@ -71,15 +74,9 @@ class Machine::ServiceRuntime final : public Runtime {
 
   FileSystem& GetFileSystem() override { return *file_system_; }
   double GetMemoryUtilization() override { return machine_.memory_utilization_; }
-  uint64_t GetMemoryLimitBytes() const override { return uint64_t{4} << 30; }
-  uint64_t MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) override {
-    machine_.peak_array_bytes_[kind_] = peak_array_bytes;
-    const uint64_t used_bytes = Runtime::MeasureRequiredMemory(peak_array_bytes, max_bytes);
-    const auto resident_bytes =
-        static_cast<uint64_t>(used_bytes + machine_.free_page_utilization_ * GetMemoryLimitBytes());
-    if (resident_bytes <= max_bytes) return resident_bytes;
-    machine_.free_page_utilization_ = 0;
-    return used_bytes;
+  uint64_t GetMemoryLimitBytes() const override { return kMemoryLimitBytes; }
+  const std::shared_ptr<MemoryAccount>& GetMemoryAccount() const override {
+    return machine_.memory_account_;
   }
 
  private:
@@ -180,6 +177,22 @@ void Machine::RunCallback(const Function& callback) {
   is_in_callback_ = false;
   if (HasLostPower()) failure = kPowerLossReason;
   if (failure) Terminate(std::move(*failure));
+}
+
+uint64_t Machine::GetPeakArrayBytes(ServiceKind kind) const {
+  return memory_account_->GetPeakArrayBytes(kind);
+}
+
+std::shared_ptr<MemoryAccount> Machine::CreateMemoryAccount() {
+  return std::make_shared<MemoryAccount>(
+      kMemoryLimitBytes, [this](uint64_t /*peak_array_bytes*/, uint64_t max_bytes) {
+        const auto used_bytes = static_cast<uint64_t>(memory_utilization_ * kMemoryLimitBytes);
+        const auto resident_bytes =
+            static_cast<uint64_t>(used_bytes + free_page_utilization_ * kMemoryLimitBytes);
+        if (resident_bytes <= max_bytes) return resident_bytes;
+        free_page_utilization_ = 0;
+        return used_bytes;
+      });
 }
 
 void Machine::Start() {

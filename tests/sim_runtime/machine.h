@@ -58,10 +58,10 @@ class Machine {
   void SetClockRate(double rate);
   void AdvanceClock(Duration offset) { clock_base_ += offset; }
   void SetMemoryUtilization(double utilization) { memory_utilization_ = utilization; }
-  // Further memory, which counts as used until Runtime::MeasureRequiredMemory releases it.
+  // Further memory, which counts as used until the MemoryAccount releases it.
   void SetFreePageUtilization(double utilization) { free_page_utilization_ = utilization; }
-  // The `peak_array_bytes` of the service's last call to Runtime::MeasureRequiredMemory.
-  uint64_t GetPeakArrayBytes(ServiceKind kind) const { return peak_array_bytes_.at(kind); }
+  // As in the machine's MemoryAccount.
+  uint64_t GetPeakArrayBytes(ServiceKind kind) const;
   // Background work waits up to this long before it runs, and again before `done`.
   void SetMaxBackgroundDelay(Duration delay) { max_background_delay_ = delay; }
   // Overrides that for the wait of `lane` before each job.
@@ -75,6 +75,7 @@ class Machine {
  private:
   class ServiceRuntime;
 
+  std::shared_ptr<MemoryAccount> CreateMemoryAccount();
   // Executes `task` after the true time `delay`, unless the process ends first.
   void ExecuteAfter(Duration delay, Task task);
   template <class Function>
@@ -96,7 +97,7 @@ class Machine {
   double clock_rate_ = 1;
   double memory_utilization_ = 0.1;
   double free_page_utilization_ = 0;
-  std::map<ServiceKind, uint64_t> peak_array_bytes_;
+  std::shared_ptr<MemoryAccount> memory_account_ = CreateMemoryAccount();
   Duration max_background_delay_{500};
   std::map<Lane, Duration> max_lane_delays_;
   std::map<Computation, Duration> computation_costs_;

@@ -56,8 +56,8 @@ class FencedService : public Service, private Runtime {
   FileSystem& GetFileSystem() override { return runtime_.GetFileSystem(); }
   double GetMemoryUtilization() override { return runtime_.GetMemoryUtilization(); }
   uint64_t GetMemoryLimitBytes() const override { return runtime_.GetMemoryLimitBytes(); }
-  uint64_t MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) override {
-    return runtime_.MeasureRequiredMemory(peak_array_bytes, max_bytes);
+  const std::shared_ptr<MemoryAccount>& GetMemoryAccount() const override {
+    return runtime_.GetMemoryAccount();
   }
   ResourceUsage GetResourceUsage() override { return runtime_.GetResourceUsage(); }
 

@@ -8,6 +8,7 @@
 #include "cluster/topology/sizing.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
+#include "io/memory_account.h"
 #include "io/temporary_file.h"
 
 namespace spantree {
@@ -140,11 +141,13 @@ void Member::PublishStatus(const wire::ServiceReport& report) {
 
 void Member::FillResourceState(wire::ServiceReport& report) const {
   const MemoryReserve reserve = GetMemoryReserve();
-  uint64_t max_bytes = options().max_memory_utilization * runtime().GetMemoryLimitBytes();
+  MemoryAccount& account = *runtime().GetMemoryAccount();
+  account.SetPeakArrayBytes(runtime().GetAddress().service, reserve.peak_array_bytes);
+  uint64_t max_bytes = account.threshold_bytes();
   max_bytes -= std::min(max_bytes, reserve.staged_bytes);
   // Free pages must neither make the node full, nor take the memory of the largest request.
-  const uint64_t required_bytes = runtime().MeasureRequiredMemory(
-      reserve.peak_array_bytes, max_bytes - std::min(max_bytes, kMaxRequestMemoryBytes));
+  const uint64_t required_bytes =
+      account.MeasureRequiredBytes(max_bytes - std::min(max_bytes, kMaxRequestMemoryBytes));
   report.set_required_memory_bytes(required_bytes + reserve.staged_bytes);
   report.set_is_memory_full(required_bytes > max_bytes);
   report.set_free_memory_bytes(max_bytes - std::min(max_bytes, required_bytes));
@@ -261,7 +264,7 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
                                 runtime().GetFileSystem().GetActivity(), rpc_.last_progress_time());
   if (reply.needs_free_memory() && runtime().GetAddress().service != ServiceKind::kGateway) {
     // A limit of 0 releases all free pages.
-    runtime().MeasureRequiredMemory(GetMemoryReserve().peak_array_bytes, /*max_bytes=*/0);
+    runtime().GetMemoryAccount()->MeasureRequiredBytes(/*max_bytes=*/0);
   }
   serving_forests_ = {reply.serving_forests().begin(), reply.serving_forests().end()};
   RefreshPlacement();

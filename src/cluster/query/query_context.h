@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/topology/cluster_map.h"
+#include "io/memory_account.h"
 #include "io/rpc.h"
 
 namespace spantree {
@@ -46,11 +47,11 @@ struct QueryContext {
 
   // What is left after the services' reserves until the node refuses puts. It reads a file.
   int64_t MeasureFreeBytes() const {
-    const uint64_t max_bytes = node.options.max_memory_utilization * runtime.GetMemoryLimitBytes();
-    return static_cast<int64_t>(max_bytes -
-                                runtime.MeasureRequiredMemory(/*peak_array_bytes=*/0, max_bytes));
+    const MemoryAccount& account = *runtime.GetMemoryAccount();
+    const uint64_t max_bytes = account.threshold_bytes();
+    return static_cast<int64_t>(max_bytes - account.MeasureRequiredBytes(max_bytes));
   }
-  bool IsMemoryFull() const { return MeasureFreeBytes() < 0; }
+  bool IsMemoryFull() const { return runtime.GetMemoryAccount()->IsFull(); }
   // Readers may not take the memory that is reserved for rebuilds and epochs.
   bool FitsBudget(uint64_t byte_count, uint64_t budget_bytes) const {
     return byte_count <= budget_bytes / QueryBudgets::kFullNodeDivisor ||

@@ -1,4 +1,4 @@
-"""Buffers without reserved memory take a full node beyond --memory-limit."""
+"""The buffers of clients keep a full node within --memory-limit."""
 
 import http.client
 import socket
@@ -7,7 +7,6 @@ from contextlib import ExitStack, closing
 
 import pytest
 from fault_cluster import poll_until
-from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 
 MEMORY_LIMIT_MIB = 150
@@ -26,7 +25,6 @@ def fill_with_path_graph(cluster):
     assert "memory_full" in str(response), response
 
 
-@mark_known_issue("these buffers have no reserved memory", is_strict=False)
 @pytest.mark.parametrize(
     "connection_count, target, body_bytes",
     [
@@ -52,5 +50,4 @@ def test_buffers_stay_within_the_memory_limit(make_cluster, connection_count, ta
                 connection.request("GET", target)
                 connection.sock.recv(1, socket.MSG_PEEK)
         poll_until(lambda: read_peak_mib(cluster) > MEMORY_LIMIT_MIB, timeout_s=3)
-    peak_mib = read_peak_mib(cluster)
-    check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")
+    assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
