@@ -71,6 +71,8 @@ class NodeReplay {
           !is_searched || HashCertificate(result.certificate) == epoch.certificate_hashes[slot],
           "epoch={} slot={}", epoch_count_, slot);
       apply_ms_.push_back(MeasureMs([&] {
+        store.RecordElapsedTime(
+            std::chrono::microseconds(static_cast<int64_t>(1000 * options_.epoch_period_ms)));
         store.ApplySplice(splice);
         store.ApplyUpdates(batch.updates, batch.labels);
       }));

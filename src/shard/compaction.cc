@@ -1,6 +1,7 @@
 #include "shard/compaction.h"
 
 #include "graph/check.h"
+#include "graph/thread_priority.h"
 #include "shard/key_prefix.h"
 #include "shard/tier_merge.h"
 
@@ -47,6 +48,12 @@ bool Compaction::ApplyLaterSplices() {
 }
 
 void Compaction::BuildResult() {
+  GetSharedThreadLimit() = &thread_limit_;
+  BuildOutputs();
+  GetSharedThreadLimit() = nullptr;
+}
+
+void Compaction::BuildOutputs() {
   const auto inputs = std::span(inputs_).subspan(plan_.first_index);
   if (plan_.kind == kRelabel) {
     RelabelTiers(outputs_ = inputs_);

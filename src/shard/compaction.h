@@ -25,6 +25,8 @@ class Compaction {
   // Makes a BuildResult that is queued or running omit the remaining indexes, which take most of
   // its time.
   void CancelIndexing() { is_indexed_ = false; }
+  // Takes a GetRelativeBacklog. The sum decides the threads of BuildResult's next loops.
+  void AddBacklog(double backlog) { thread_limit_ = ChooseJobThreadCount(backlog_ += backlog); }
   void BuildResult();
   // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it
   // has copied from them, and inserts its parts above them.
@@ -36,11 +38,14 @@ class Compaction {
   }
 
  private:
+  void BuildOutputs();
   // Moves the outputs through the later splices. Returns whether there was one.
   bool ApplyLaterSplices();
 
   const CompactionPlan plan_;
   std::atomic<bool> is_indexed_;
+  double backlog_ = 0;
+  std::atomic<size_t> thread_limit_ = 1;
   const bool may_build_prefix_;
   size_t end_index_;
   std::vector<Tier> inputs_;  // From the bottom tier on.

@@ -104,6 +104,7 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
   if (tiers_.empty()) return;
   policy_.RecordSplice(splice->piece_count(), GetLinkCount());
   if (splice->piece_count() == 1) return;
+  AddJobBacklog(splice->piece_count(), /*update_count=*/0);
   MergeInForeground();
   tiers_.emplace_back(std::move(splice), Segment());
   const SpliceBacklog backlog = ClassifySpliceBacklog(tiers_);
@@ -120,6 +121,17 @@ void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) 
   }
   relabel_tiers();
   RemoveEmptyTiers();
+}
+
+void LinkStore::AddJobBacklog(uint64_t piece_count, uint64_t update_count) {
+  // Without an index every search scans, and an eager store is behind already.
+  const bool is_urgent = policy_.IsEager() || (policy_.NeedsIndexes() && !tiers_.empty() &&
+                                               tiers_.front().LacksRangeIndex());
+  const double backlog =
+      is_urgent ? 1 : GetRelativeBacklog(piece_count, update_count, GetLinkCount());
+  for (const auto& compaction : {first_compaction_, second_compaction_}) {
+    if (compaction) compaction->AddBacklog(backlog);
+  }
 }
 
 void LinkStore::RemoveEmptyTiers() {
@@ -139,6 +151,7 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
   const NetChanges net_changes(tiers_, updates);
   SPANTREE_CHECK(labels.size() == 2 * net_changes.put_count(), "label_count={} put_count={}",
                  labels.size(), net_changes.put_count());
+  AddJobBacklog(/*piece_count=*/0, updates.size());
   Segment segment = BuildChangedSegment(tiers_, net_changes.changes(), labels);
   for (const NetChange& change : net_changes.changes()) {
     if (change.tier_index != NetChange::kAbsent && NeedsRewrite(change)) {
@@ -250,6 +263,7 @@ BackgroundJob LinkStore::StartJob(const CompactionPlan& plan,
                                   std::shared_ptr<Compaction>& compaction) {
   const bool is_indexed = plan.first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
   compaction = std::make_shared<Compaction>(plan, tiers_, is_indexed);
+  AddJobBacklog(/*piece_count=*/0, /*update_count=*/0);
   return {[compaction] { compaction->BuildResult(); },
           [this, &compaction] { FinishJob(*std::exchange(compaction, nullptr)); }};
 }

@@ -58,6 +58,10 @@ class LinkStore {
   LinkStore& operator=(const LinkStore&) = delete;
   ~LinkStore();
 
+  // Takes the time since the previous call, so that the store knows the rate of its splices.
+  void RecordElapsedTime(std::chrono::microseconds duration) {
+    policy_.RecordElapsedTime(duration);
+  }
   // Moves all labels to the next epoch. The next search or a background job translates them.
   void ApplySplice(std::shared_ptr<const Splice> splice);
   void ApplySplice(const Splice& splice) { ApplySplice(std::make_shared<const Splice>(splice)); }
@@ -101,6 +105,8 @@ class LinkStore {
   // `relabel_tiers` must call RelabelTiers on all tiers.
   void RelabelInForeground(const std::function<void()>& relabel_tiers);
   void RemoveEmptyTiers();
+  // Gives the running jobs more threads as the store changes.
+  void AddJobBacklog(uint64_t piece_count, uint64_t update_count);
   void MergeInForeground();
   // No tier below this index is merged or removed, since it belongs to the base or to a job.
   size_t CountFixedTiers() const;

@@ -1,5 +1,7 @@
 #include "shard/merge_policy.h"
 
+#include "graph/parallel_for.h"
+
 namespace spantree {
 namespace {
 
@@ -154,6 +156,17 @@ SpliceBacklog ClassifySpliceBacklog(std::span<const Tier> tiers) {
   if (kMinLinksPerCriticalPiece * piece_count > link_count) return SpliceBacklog::kCritical;
   return kMinLinksPerOverduePiece * piece_count > link_count ? SpliceBacklog::kOverdue
                                                              : SpliceBacklog::kNormal;
+}
+
+double GetRelativeBacklog(uint64_t piece_count, uint64_t update_count, uint64_t link_count) {
+  return static_cast<double>(kMinLinksPerPiece * piece_count +
+                             kMinLiveLinksPerDeadLink * update_count) /
+         static_cast<double>(std::max<uint64_t>(link_count, 1));
+}
+
+size_t ChooseJobThreadCount(double backlog) {
+  const double share = std::min(backlog * backlog, 1.0);
+  return 1 + static_cast<size_t>(share * static_cast<double>(GetComputeThreadCount() - 1));
 }
 
 bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count) {

@@ -19,6 +19,9 @@ constexpr uint64_t kFullScanNsPerLink = 4;
 constexpr size_t kMaxFullScanSpeedup = 2;
 // What a splice piece costs a lazy store, in merges, searches and indexing.
 constexpr uint64_t kLazyNsPerPiece = 1000;
+// The rate that lazy stores sustain grows with the compute threads, up to kMaxLazySpeedup of them.
+constexpr uint64_t kLazyPiecesPerSecondAndThread = 125'000;
+constexpr size_t kMaxLazySpeedup = 4;
 
 uint64_t EstimateFullScanNs(uint64_t link_count) {
   const size_t speedup = std::min(GetComputeThreadCount(), kMaxFullScanSpeedup);
@@ -27,11 +30,22 @@ uint64_t EstimateFullScanNs(uint64_t link_count) {
 
 }  // namespace
 
+void SearchPolicy::RecordElapsedTime(std::chrono::microseconds duration) {
+  const uint64_t pieces_per_second =
+      kLazyPiecesPerSecondAndThread * std::min(GetComputeThreadCount(), kMaxLazySpeedup);
+  const uint64_t drained_count = pieces_per_second * duration / std::chrono::seconds(1);
+  excess_piece_count_ -= std::min(excess_piece_count_, drained_count);
+  if (excess_piece_count_ == 0) is_overloaded_ = false;
+}
+
 void SearchPolicy::RecordSplice(uint64_t piece_count, uint64_t link_count) {
+  const uint64_t max_excess_count = link_count / kMinLinksPerPiece;
+  excess_piece_count_ = std::min(excess_piece_count_ + piece_count - 1, max_excess_count);
+  if (excess_piece_count_ == max_excess_count) is_overloaded_ = true;
   mean_piece_count_ = ((kWindowSize - 1) * mean_piece_count_ + piece_count) / kWindowSize;
   lazy_cost_factor_ = std::max(1.0, kLazyCostDecayPerEpoch * lazy_cost_factor_);
   const uint64_t threshold = EstimateFullScanNs(link_count) / (lazy_cost_factor_ * kLazyNsPerPiece);
-  is_eager_ = mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
+  is_eager_ = is_overloaded_ && mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
   if (piece_count > 1) ++splices_since_scan_;
   pieces_since_search_ += piece_count - 1;
   is_standby_ = kMinLinksPerPiece * pieces_since_search_ > link_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "shard/search_mode.h"
@@ -11,9 +12,12 @@ namespace spantree {
 //   little, and brings the next indexing closer.
 // - Eager: a full scan also translates the labels, which drops the range index. The cost per
 //   epoch is then proportional to the links and almost independent of the pieces.
-// The choices affect speed, never a certificate (journal/shard-full-scan.md).
+// Large splices alone do not make a store eager: a stall causes some at any load, and the scans
+// that follow would keep the epochs large. The pieces must also arrive faster than lazy stores
+// sustain. The choices affect speed, never a certificate (journal/shard-full-scan.md).
 class SearchPolicy {
  public:
+  void RecordElapsedTime(std::chrono::microseconds duration);
   void RecordSplice(uint64_t piece_count, uint64_t link_count);
   void RecordSearch() {
     pieces_since_search_ = 0;
@@ -33,6 +37,9 @@ class SearchPolicy {
   uint64_t pieces_since_search_ = 0;
   bool is_standby_ = false;
   uint64_t mean_piece_count_ = 0;
+  // A leaky bucket: the pieces beyond the sustainable rate, up to one relabelling interval.
+  uint64_t excess_piece_count_ = 0;
+  bool is_overloaded_ = false;  // From when the bucket is full until it is empty.
   bool is_eager_ = false;
   uint64_t splices_since_scan_ = 2;
   // Multiplies the estimated cost of being lazy. Abandoned searches raise it, and it decays to 1.

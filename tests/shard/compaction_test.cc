@@ -3,7 +3,9 @@
 
 #include <set>
 
+#include "graph/parallel_for.h"
 #include "shard/link_store_model.h"
+#include "shard/merge_policy.h"
 #include "shard/segment_builder.h"
 #include "shard/tier.h"
 
@@ -167,6 +169,15 @@ TEST_F(CompactionTest, ForegroundMergesASmallShareOfTheBacklogAtOnce) {
   for (const Tier& tier : store.tiers()) {
     EXPECT_LE(tier.GetStoredCount(), kEpochCount * kLinksPerEpoch / 6);
   }
+}
+
+TEST(JobThreadCountTest, ReachesAllThreadsWhenTheNextJobIsDue) {
+  constexpr uint64_t kPieceCount = kLinkCount / kMinLinksPerPiece;
+  SetComputeThreadCount(8);
+  EXPECT_EQ(ChooseJobThreadCount(GetRelativeBacklog(kPieceCount / 4, 0, kLinkCount)), 1);
+  EXPECT_EQ(ChooseJobThreadCount(GetRelativeBacklog(kPieceCount, 0, kLinkCount)), 8);
+  EXPECT_EQ(ChooseJobThreadCount(GetRelativeBacklog(0, kLinkCount / 10, kLinkCount)), 8);
+  SetComputeThreadCount(1);
 }
 
 TEST(BasePartsTest, HaveAllLinksInOrderAndTheirIndexes) {

@@ -48,7 +48,7 @@ TEST(SearchPolicyTest, AbandonedSearchesMakeSmallSplicesEager) {
   constexpr uint32_t kLinkCount = 20'000;
   SearchPolicy searching_policy;
   SearchPolicy standby_policy;
-  for (int epoch = 0; epoch < 10; ++epoch) {
+  for (int epoch = 0; epoch < 60; ++epoch) {
     searching_policy.RecordAbandonedIndexSearch();
     searching_policy.RecordSplice(50, kLinkCount);
     standby_policy.RecordSplice(50, kLinkCount);
@@ -64,11 +64,36 @@ TEST(SearchPolicyTest, SmallEpochsKeepTheIndexOnManyThreads) {
   for (const size_t thread_count : {8, 32, 128}) {
     SetComputeThreadCount(thread_count);
     SearchPolicy policy;
-    for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(500, kSlotLinkCount);
+    for (int epoch = 0; epoch < 1000; ++epoch) policy.RecordSplice(500, kSlotLinkCount);
     EXPECT_FALSE(policy.IsEager()) << "thread_count=" << thread_count;
     for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(5000, kSlotLinkCount);
     EXPECT_TRUE(policy.IsEager()) << "thread_count=" << thread_count;
   }
+  SetComputeThreadCount(1);
+}
+
+TEST(SearchPolicyTest, OnlyAHighRateOfPiecesDropsTheIndex) {
+  using namespace std::chrono_literals;
+  constexpr uint64_t kSlotLinkCount = 17'000'000;
+  constexpr uint64_t kPiecesPerEpoch = 300'000;
+  SetComputeThreadCount(8);
+  SearchPolicy policy;
+  // Returns the number of eager epochs.
+  const auto run_epochs = [&](std::chrono::milliseconds period) {
+    int eager_count = 0;
+    for (int epoch = 0; epoch < 20; ++epoch) {
+      policy.RecordElapsedTime(period);
+      policy.RecordSplice(kPiecesPerEpoch, kSlotLinkCount);
+      eager_count += policy.IsEager() ? 1 : 0;
+    }
+    return eager_count;
+  };
+  EXPECT_EQ(run_epochs(2s), 0);
+  EXPECT_GE(run_epochs(150ms), 10);
+  EXPECT_EQ(run_epochs(150ms), 20);
+  // The epochs stay large, as they do if scans are slow.
+  EXPECT_LE(run_epochs(2s), 3);
+  EXPECT_FALSE(policy.IsEager());
   SetComputeThreadCount(1);
 }
 

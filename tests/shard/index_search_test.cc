@@ -153,6 +153,9 @@ TEST_P(IndexSearchTest, BudgetBoundsTheWorkWhereNoListHelps) {
   // The policy learns of the searches that exceed its own budget.
   SearchPolicy searching_policy;
   SearchPolicy standby_policy;
+  for (SearchPolicy* policy : {&searching_policy, &standby_policy}) {
+    for (int epoch = 0; epoch < 200; ++epoch) policy->RecordSplice(500, kLinkCount);
+  }
   for (int epoch = 0; epoch < 10; ++epoch) {
     TrySearchWithoutFullScan(tiers, NetChanges(tiers, {}), fragments, SearchMode::kAutomatic,
                              searching_policy);

@@ -6,6 +6,7 @@
 
 #include "graph/parallel_for.h"
 #include "shard/link_store_model.h"
+#include "shard/merge_policy.h"
 
 namespace spantree {
 namespace {
@@ -80,6 +81,9 @@ TEST_F(LargeEpochTest, MergeResultReceivesTheSplicesAppliedWhileItRan) {
 
 TEST_F(LargeEpochTest, MergeResultDropsTheDeferredSplicesThatASearchApplied) {
   model.ApplyUpdates(model.MakeUpdates(100'000, 100), store);
+  model.ApplyRandomSplice(20'000, store);
+  CompareSearch(3000);
+  ASSERT_EQ(CountPendingPieces(store.tiers()), 0);
   model.ApplyUpdates(model.MakeUpdates(8000, 100), store);
   for (int epoch = 0; epoch < 3; ++epoch) model.ApplyRandomSplice(2500, store);
   const auto job = store.StartCompaction();

@@ -28,6 +28,8 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
   SPANTREE_CHECK(splice_count <= run.splices.size() && version <= run.version,
                  "splice_count={} available={} version={} committed_version={}", splice_count,
                  run.splices.size(), version, run.version);
+  const TimePoint now = runtime_.GetTime();
+  links_.RecordElapsedTime(now - std::exchange(advance_time_, now));
   for (const auto& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
   no_ops_->AddBatch(version_, version, updates.size(),
                     links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));

@@ -53,6 +53,7 @@ class LabelledStore {
   Version version_;
   Epoch label_epoch_;
   uint64_t tour_hash_ = 0;
+  TimePoint advance_time_ = runtime_.GetTime();
   Lifetime lifetime_;
 };
 
