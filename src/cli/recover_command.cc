@@ -18,6 +18,7 @@ struct RecoverArguments {
   std::string plan_path;
   std::optional<NodeId> source_node;
   std::vector<std::string> address_changes;
+  bool is_json = false;
 };
 
 // The node could not open the files that another user, such as root, creates in its directory.
@@ -79,6 +80,7 @@ void RunPlan(const RecoverArguments& arguments) {
   options.new_addresses = ParseAddressChanges(arguments.address_changes, summaries);
   const wire::RecoveryPlan plan = PlanRecovery(summaries, options);
   OutputFile(arguments.plan_path).AppendText(EncodePlan(plan));
+  if (arguments.is_json) return WriteOutput(FormatPlanReportAsJson(plan));
   WriteOutput(fmt::format(
       "{}\nNothing has changed yet. Run `spantree recover apply {} DATA_DIR` for each node of the "
       "new generation, and then start them.\n",
@@ -129,6 +131,7 @@ void AddRecoverCommand(CLI::App& app) {
                   "OLD=NEW: change the advertised host:port of a survivor")
       ->allow_extra_args(false)
       ->delimiter(',');
+  plan.add_flag("--json", arguments->is_json, "Print the report as JSON");
   plan.callback([arguments] { RunPlan(*arguments); });
 
   CLI::App& apply =

@@ -106,6 +106,10 @@ std::string DescribeLossEvidence(const wire::RecoveryPlan& plan) {
 
 std::string DescribeKeptWrites(const wire::RecoveryPlan& plan) {
   const std::string evidence = DescribeLossEvidence(plan);
+  const bool are_slots_verified = plan.unverified_slots().empty();
+  if (evidence.empty() && !are_slots_verified) {
+    return fmt::format("The continued log ends at version {}.", plan.kept_version());
+  }
   if (evidence.empty()) {
     return fmt::format(
         "The writes through version {} are kept.\nThe survivors show no loss. Other writes can "
@@ -125,14 +129,45 @@ std::string DescribeKeptWrites(const wire::RecoveryPlan& plan) {
         evidence, witness->node());
   }
   std::string text = fmt::format(
-      "The continued log's writes through version {0} are kept.\n{1}. Treat every write after "
+      "The continued log's writes through version {0} are kept{2}.\n{1}. Treat every write after "
       "version {0} as lost, even if it was acknowledged.",
-      plan.committed_version(), evidence);
+      plan.committed_version(), evidence,
+      are_slots_verified ? "" : " only if the checkpoints below are correct");
   if (plan.committed_version() == plan.kept_version()) return text;
   return text + fmt::format(
                     " That log's later entries, through version {}, are applied too, but other "
                     "writes may have been acknowledged with their versions.",
                     plan.kept_version());
+}
+
+using UnverifiedSlot = wire::RecoveryPlan::UnverifiedSlot;
+
+std::string DescribeUnverifiedSlots(const wire::RecoveryPlan& plan) {
+  if (plan.unverified_slots().empty()) return "";
+  std::string text =
+      "LINKS MAY BE WRONG: these slots have checkpoints of an earlier release that cannot be "
+      "verified, since too few replicas remain for a comparison:\n";
+  for (const UnverifiedSlot& slot : plan.unverified_slots()) {
+    text += fmt::format(
+        "  slot {}: found on nodes {}, missing from nodes {}; {}\n", slot.slot(),
+        fmt::join(slot.nodes(), ", "), fmt::join(slot.missing_nodes(), ", "),
+        slot.cause() == UnverifiedSlot::FORCED_RECOVERY
+            ? "it may have writes that a forced recovery of release 0.1.0 discarded, and lack "
+              "acknowledged ones"
+            : "it is empty and may be another slot's, in which case this slot's links are lost");
+  }
+  return text +
+         "The cluster would serve those links, and the tree that follows from them. To avoid that, "
+         "make a plan that includes the missing nodes, or restore a backup into a new cluster. "
+         "Otherwise compare `spantree export --graph` with your source data after the recovery.\n";
+}
+
+json::object FormatUnverifiedSlot(const UnverifiedSlot& slot) {
+  return {{"slot", slot.slot()},
+          {"cause", slot.cause() == UnverifiedSlot::FORCED_RECOVERY ? "forced_recovery"
+                                                                    : "unnamed_empty_file"},
+          {"nodes", json::value_from(slot.nodes())},
+          {"missing_nodes", json::value_from(slot.missing_nodes())}};
 }
 
 }  // namespace
@@ -166,8 +201,20 @@ std::string DescribePlan(const wire::RecoveryPlan& plan) {
         "directories:\n";
   }
   for (const wire::NodeInfo& node : plan.removed_nodes()) text += "  " + FormatNode(node) + '\n';
-  return text + fmt::format("\n{}\nAll sessions end, and the versions skip to {}.\n",
-                            DescribeKeptWrites(plan), plan.first_version());
+  return text + fmt::format("\n{}\n{}All sessions end, and the versions skip to {}.\n",
+                            DescribeKeptWrites(plan), DescribeUnverifiedSlots(plan),
+                            plan.first_version());
+}
+
+std::string FormatPlanReportAsJson(const wire::RecoveryPlan& plan) {
+  json::array unverified_slots;
+  for (const UnverifiedSlot& slot : plan.unverified_slots())
+    unverified_slots.push_back(FormatUnverifiedSlot(slot));
+  const bool is_lossless = DescribeLossEvidence(plan).empty() && unverified_slots.empty();
+  return json::serialize(json::object{{"shows_no_loss", is_lossless},
+                                      {"unverified_slots", std::move(unverified_slots)},
+                                      {"report", DescribePlan(plan)}}) +
+         '\n';
 }
 
 }  // namespace spantree

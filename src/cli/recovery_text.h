@@ -18,5 +18,7 @@ wire::RecoveryPlan ReadPlanFile(const std::filesystem::path& path);
 
 // Tells the operator what `plan` keeps, loses and changes.
 std::string DescribePlan(const wire::RecoveryPlan& plan);
+// One line with that text, and with its conclusions for scripts.
+std::string FormatPlanReportAsJson(const wire::RecoveryPlan& plan);
 
 }  // namespace spantree

@@ -98,6 +98,7 @@ void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Sl
     const wire::History& origin = reader.history();
     if (!origin.timelines().empty() && origin.cluster_id() != summary.history().cluster_id())
       return;
+    const bool is_unnamed_and_empty = reader.IsUnnamedAndEmpty();
     while (const auto block = reader.ReadBlock()) CheckSlotBlock(slot, *block);
     wire::SlotCheckpointSummary& checkpoint = *summary.add_slot_checkpoints();
     checkpoint.set_slot(slot.index());
@@ -105,6 +106,7 @@ void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Sl
     checkpoint.set_version(reader.header().version.value);
     *checkpoint.mutable_history() = origin;
     checkpoint.set_is_diverged(file_name.ends_with(kDivergedSuffix));
+    checkpoint.set_is_unnamed_and_empty(is_unnamed_and_empty);
     if (!checkpoint.is_diverged()) RecordVersion(summary, reader.header().version);
   } catch (const CorruptionError&) {
     return;

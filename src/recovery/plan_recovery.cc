@@ -1,12 +1,12 @@
 #include <ranges>
 
-#include "cluster/member/diverged_checkpoint.h"
 #include "cluster/topology/map_planner.h"
 #include "graph/check.h"
 #include "log/timeline_state.h"
 #include "log/version_gap.h"
 #include "raft/members.h"
 #include "recovery/loss_evidence.h"
+#include "recovery/slot_verification.h"
 #include "recovery/survivor_map.h"
 
 namespace spantree {
@@ -112,74 +112,6 @@ wire::History CreateHistory(const wire::StoredLogSummary& log, const Survivors& 
   return history;
 }
 
-bool IsContinued(const wire::SlotCheckpointSummary& checkpoint, const wire::History& history) {
-  const CheckpointHeader header{Epoch(checkpoint.epoch()), Version(checkpoint.version())};
-  return checkpoint.is_diverged()
-             ? CanRestoreCheckpoint(history, checkpoint.history(), header)
-             : ContainsState(history, checkpoint.history(), header.epoch, header.version);
-}
-
-void CheckSlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
-                          const wire::History& history) {
-  const wire::StoredLogSummary& log = source.log();
-  if (!log.has_min_checkpoint_version()) return;
-  std::set<uint32_t> missing_slots;
-  for (int slot = 0; slot < log.placement().slots_size(); ++slot) missing_slots.insert(slot);
-  for (const auto& [node, summary] : survivors) {
-    for (const wire::SlotCheckpointSummary& checkpoint : summary->slot_checkpoints()) {
-      if (checkpoint.version() >= log.min_checkpoint_version() &&
-          IsContinued(checkpoint, history)) {
-        missing_slots.erase(checkpoint.slot());
-      }
-    }
-  }
-  if (missing_slots.empty()) return;
-  throw InputError(
-      fmt::format("the log of node {} continues checkpoints of versions {} to {}, but no survivor "
-                  "has an intact one for slots {}; add the directories of further shard nodes or "
-                  "log members, or restore a backup into a new cluster",
-                  source.node().id(), log.min_checkpoint_version(), log.last_epoch_version(),
-                  fmt::join(missing_slots, ", ")));
-}
-
-// True if `survivor` has no record of a forced recovery of release 0.1.0 that `checkpoint` may
-// follow. Such a checkpoint has no history that would show whether its links were discarded.
-bool MayBeDiscarded(const wire::SlotCheckpointSummary& checkpoint,
-                    const wire::DirectorySummary& survivor, const wire::History& history) {
-  return checkpoint.history().timelines().empty() &&
-         checkpoint.history().first_release_recovery_count() == 0 &&
-         FindMaxFirstReleaseRecoveryCount(survivor) < history.first_release_recovery_count();
-}
-
-// A node loads such a checkpoint only if all replicas of the slot have it
-// (cluster/member/checkpoint_comparison.h). The plan removes the lost replicas from the map, so it
-// must apply that rule to the previous map.
-void CheckDiscardedCheckpoints(const wire::StoredLogSummary& log, const Survivors& survivors) {
-  for (int slot = 0; slot < log.placement().slots_size(); ++slot) {
-    std::set<NodeId> unverified_nodes;
-    bool has_other_checkpoint = false;
-    for (const auto& [node, summary] : survivors) {
-      for (const wire::SlotCheckpointSummary& checkpoint : summary->slot_checkpoints()) {
-        if (std::cmp_not_equal(checkpoint.slot(), slot) || checkpoint.is_diverged()) continue;
-        if (MayBeDiscarded(checkpoint, *summary, log.history())) {
-          unverified_nodes.insert(node);
-        } else {
-          has_other_checkpoint = true;
-        }
-      }
-    }
-    if (has_other_checkpoint || unverified_nodes.empty() ||
-        std::ssize(unverified_nodes) >= log.placement().slots(slot).home_nodes_size()) {
-      continue;
-    }
-    throw InputError(fmt::format(
-        "the only checkpoints of slot {}, on nodes {}, may be of a history that a forced recovery "
-        "of release 0.1.0 has discarded; add the directories of the slot's other replicas, or "
-        "restore a backup into a new cluster",
-        slot, fmt::join(unverified_nodes, ", ")));
-  }
-}
-
 // Sets the map of `plan`, whose voters are the survivors with a log.
 void PlanMap(const wire::Placement& previous, const Survivors& survivors,
              const RecoveryOptions& options, wire::RecoveryPlan& plan) {
@@ -232,8 +164,7 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   plan.set_generation_id(options.generation_id);
   plan.set_source_node(source.node().id());
   *plan.mutable_history() = CreateHistory(log, survivors, options);
-  CheckSlotCheckpoints(source, survivors, plan.history());
-  CheckDiscardedCheckpoints(log, survivors);
+  VerifySlotCheckpoints(source, survivors, plan);
   PlanMap(log.placement(), survivors, options, plan);
   RecordLostNodes(log.placement(), survivors, plan);
   plan.set_kept_version(log.last_version());

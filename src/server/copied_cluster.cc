@@ -119,6 +119,13 @@ void StorePlanIfNeeded(const path& directory, uint16_t base_port, ClusterIdentit
         "Restore the logs, or accept that loss with `spantree recover` on the directories node-*/",
         directory.native(), is_copy ? "is a copy" : "has another base port"));
   }
+  if (!plan.unverified_slots().empty()) {
+    throw InputError(fmt::format(
+        "{} needs a recovery, but too few replicas of slot {} have a checkpoint to verify it. "
+        "Restore the files shard/*.checkpoint, or accept that risk with `spantree recover` on the "
+        "directories node-*/",
+        directory.native(), plan.unverified_slots(0).slot()));
+  }
   WriteCheckpoint(*OpenPosixFileSystem(directory), kPlanFileName, {}, [&](const BlockSink& sink) {
     sink(plan.SerializeAsString());
     sink(GetStructBytes(base_port));

@@ -472,13 +472,45 @@ def test_plan_reports_that_only_discarded_checkpoints_remain(cluster, flags):
         check_promise(link_ids == KEPT_LINK_IDS, link_ids)
 
 
-@mark_known_issue("the report does not say that the only checkpoint of a slot cannot be verified")
 @pytest.mark.parametrize("cluster", ["merged"], indirect=True)
 def test_plan_does_not_claim_no_loss_with_an_unverifiable_checkpoint(cluster):
     """Node 3, the only surviving shard node, has discarded links, but its map does not show it."""
     cluster.separate_roles()
-    plan = cluster.plan_recovery(range(4))
-    check_promise("show no loss" not in plan.stdout, plan.stdout)
+    report = cluster.plan_recovery(range(4)).stdout
+    assert "show no loss" not in report and "are kept" not in report, report
+    assert "LINKS MAY BE WRONG" in report and "restore a backup" in report, report
+    for slot in range(3):
+        assert f"slot {slot}: found on nodes 3, missing from nodes 4, 5; it may have" in report
+    assert "are kept only if" in cluster.plan_recovery([0, 3]).stdout
+
+
+@pytest.mark.parametrize(
+    "cluster, shard_nodes, cause, expected_slots",
+    [
+        ("merged", [3], "forced_recovery", [0, 1, 2]),
+        ("merged", [4, 5], "forced_recovery", [0, 1, 2]),
+        ("merged", [3, 4, 5], None, []),
+        ("untruncated", [3], None, []),
+        ("sparse", [3], "unnamed_empty_file", [1, 2]),
+        ("sparse", [3, 4], None, []),
+    ],
+    indirect=["cluster"],
+)
+def test_json_report_lists_the_unverified_slots(cluster, shard_nodes, cause, expected_slots):
+    report = json.loads(cluster.plan_recovery([*range(3), *shard_nodes], "--json").stdout)
+    missing_nodes = sorted(set(SHARD_NODES) - set(shard_nodes))
+    assert report["unverified_slots"] == [
+        {"slot": slot, "cause": cause, "nodes": shard_nodes, "missing_nodes": missing_nodes}
+        for slot in expected_slots
+    ]
+    assert report["shows_no_loss"] == (not expected_slots) == ("show no loss" in report["report"])
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_survivor_without_checkpoints_does_not_verify_a_slot(cluster):
+    for node in (4, 5):
+        shutil.rmtree(cluster.get_data_directory(node) / "shard")
+    assert "found on nodes 3, missing from nodes 4, 5" in cluster.plan_recovery(range(6)).stdout
 
 
 @mark_known_issue("an empty checkpoint of an earlier release may be that of another slot")

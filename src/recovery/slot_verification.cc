@@ -1,0 +1,126 @@
+// The nodes verify a checkpoint of an earlier release by comparing the files of the slot's replicas
+// (cluster/member/checkpoint_comparison.h). A plan removes the lost replicas from the map, so that
+// comparison then passes with too few files. This file applies its rules to the previous map.
+#include "recovery/slot_verification.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "cluster/member/diverged_checkpoint.h"
+#include "graph/check.h"
+#include "recovery/loss_evidence.h"
+
+namespace spantree {
+namespace {
+
+using Checkpoint = wire::SlotCheckpointSummary;
+using CheckpointsByNode = std::map<NodeId, const Checkpoint*>;
+using UnverifiedSlot = wire::RecoveryPlan::UnverifiedSlot;
+
+bool IsContinued(const Checkpoint& checkpoint, const wire::History& history) {
+  const CheckpointHeader header{Epoch(checkpoint.epoch()), Version(checkpoint.version())};
+  return checkpoint.is_diverged()
+             ? CanRestoreCheckpoint(history, checkpoint.history(), header)
+             : ContainsState(history, checkpoint.history(), header.epoch, header.version);
+}
+
+// Returns the checkpoints from which each slot can be loaded. A node uses a diverged file only if
+// it has no other, and asks former replicas only if no assigned one has a file.
+std::vector<CheckpointsByNode> FindUsableCheckpoints(const wire::StoredLogSummary& log,
+                                                     const Survivors& survivors,
+                                                     const wire::History& history) {
+  std::vector<CheckpointsByNode> slots(log.placement().slots_size());
+  for (const auto& [node, summary] : survivors) {
+    for (const Checkpoint& checkpoint : summary->slot_checkpoints()) {
+      if (checkpoint.slot() >= slots.size() ||
+          checkpoint.version() < log.min_checkpoint_version() || !IsContinued(checkpoint, history))
+        continue;
+      const Checkpoint*& selected = slots[checkpoint.slot()][node];
+      if (selected == nullptr || !checkpoint.is_diverged()) selected = &checkpoint;
+    }
+  }
+  for (int slot = 0; std::cmp_less(slot, slots.size()); ++slot) {
+    const auto is_former_replica = [&](const auto& entry) {
+      return std::ranges::count(log.placement().slots(slot).nodes(), entry.first) == 0;
+    };
+    if (!std::ranges::all_of(slots[slot], is_former_replica))
+      std::erase_if(slots[slot], is_former_replica);
+  }
+  return slots;
+}
+
+void CheckEverySlotHasCheckpoint(const wire::DirectorySummary& source,
+                                 std::span<const CheckpointsByNode> slots) {
+  std::vector<size_t> missing_slots;
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot].empty()) missing_slots.push_back(slot);
+  }
+  if (missing_slots.empty()) return;
+  throw InputError(
+      fmt::format("the log of node {} continues checkpoints of versions {} to {}, but no survivor "
+                  "has an intact one for slots {}; add the directories of further shard nodes or "
+                  "log members, or restore a backup into a new cluster",
+                  source.node().id(), source.log().min_checkpoint_version(),
+                  source.log().last_epoch_version(), fmt::join(missing_slots, ", ")));
+}
+
+// Returns nullopt if one of `checkpoints` needs no comparison, or if they suffice for one.
+std::optional<UnverifiedSlot> FindUnverifiedSlot(int slot, const CheckpointsByNode& checkpoints,
+                                                 const wire::StoredLogSummary& log) {
+  const bool had_forced_recovery = log.history().first_release_recovery_count() > 0;
+  const auto needs_comparison = [&](const Checkpoint* checkpoint) {
+    return checkpoint->is_unnamed_and_empty() ||
+           (had_forced_recovery && checkpoint->history().first_release_recovery_count() == 0);
+  };
+  if (!std::ranges::all_of(checkpoints | std::views::values, needs_comparison)) return std::nullopt;
+  // A misplaced file is an accident of one node, but many can miss the same forced recovery.
+  if (!had_forced_recovery && checkpoints.size() > 1) return std::nullopt;
+
+  UnverifiedSlot result;
+  for (const NodeId node : log.placement().slots(slot).home_nodes()) {
+    if (!checkpoints.contains(node)) result.add_missing_nodes(node);
+  }
+  if (result.missing_nodes().empty()) return std::nullopt;
+  std::ranges::sort(*result.mutable_missing_nodes());
+  for (const NodeId node : checkpoints | std::views::keys) result.add_nodes(node);
+  result.set_slot(slot);
+  result.set_cause(had_forced_recovery ? UnverifiedSlot::FORCED_RECOVERY
+                                       : UnverifiedSlot::UNNAMED_EMPTY_FILE);
+  return result;
+}
+
+// True if `survivor` has no record of a forced recovery of release 0.1.0 that `checkpoint` may
+// follow. Such a checkpoint has no history that would show whether its links were discarded.
+bool HasMissedRecovery(const wire::DirectorySummary& survivor, const Checkpoint& checkpoint,
+                       const wire::History& history) {
+  return checkpoint.history().timelines().empty() &&
+         FindMaxFirstReleaseRecoveryCount(survivor) < history.first_release_recovery_count();
+}
+
+}  // namespace
+
+void VerifySlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
+                           wire::RecoveryPlan& plan) {
+  const wire::StoredLogSummary& log = source.log();
+  // The nodes then load every slot from the log, unless it has a verified checkpoint.
+  if (!log.has_min_checkpoint_version()) return;
+  const auto slots = FindUsableCheckpoints(log, survivors, plan.history());
+  CheckEverySlotHasCheckpoint(source, slots);
+  for (int slot = 0; std::cmp_less(slot, slots.size()); ++slot) {
+    std::optional<UnverifiedSlot> unverified = FindUnverifiedSlot(slot, slots[slot], log);
+    if (!unverified) continue;
+    if (std::ranges::all_of(slots[slot], [&](const auto& entry) {
+          return HasMissedRecovery(*survivors.at(entry.first), *entry.second, log.history());
+        })) {
+      throw InputError(fmt::format(
+          "the only checkpoints of slot {}, on nodes {}, may be of a history that a forced "
+          "recovery of release 0.1.0 has discarded; add the directories of the slot's other "
+          "replicas, or restore a backup into a new cluster",
+          slot, fmt::join(unverified->nodes(), ", ")));
+    }
+    *plan.add_unverified_slots() = *std::move(unverified);
+  }
+}
+
+}  // namespace spantree

@@ -1,0 +1,15 @@
+// Decides whether the survivors' checkpoints are sufficient, and known to be correct, for each
+// slot.
+#pragma once
+
+#include "recovery/survivor_map.h"
+
+namespace spantree {
+
+// Sets the `unverified_slots` of `plan`, which must have its history. Throws InputError if a slot
+// has no checkpoint that the log of `source` continues, or only ones whose nodes are known to have
+// missed a forced recovery of release 0.1.0.
+void VerifySlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
+                           wire::RecoveryPlan& plan);
+
+}  // namespace spantree
