@@ -7,7 +7,9 @@
 namespace spantree {
 namespace {
 
-std::string FindNoOps(SlotSnapshot& snapshot, std::string_view versions, std::string_view /*input*/,
+constexpr size_t kMaxSmallOutputBytes = 4 << 10;
+
+std::string FindNoOps(SlotSnapshot& snapshot, std::string_view /*shared_input*/, std::string_view versions,
                       Runtime& /*runtime*/) {
   wire::NoOpReport report;
   *report.add_slots() = snapshot.FindNoOps(DecodeStruct<VersionRange>(versions));
@@ -54,7 +56,18 @@ std::optional<SlotTask> NoOpVersionsQuery::StartQuery(const SnapshotContext& con
   view_version_ = context.view->GetVersion();
   first_retained_version_ = context.epochs->GetFirstVersion() + 1;
   if (versions_.last < first_retained_version_) return std::nullopt;
-  return context.CreateTaskForAllSlots(kFindNoOpsFunction, std::string(GetStructBytes(versions_)));
+  SlotTask task{&kFindNoOpsFunction};
+  for (const Slot slot : context.slots) task.inputs[slot] = GetStructBytes(versions_);
+  return task;
+}
+
+// A single no-op makes ContinueQuery visit all updates of its epoch.
+bool NoOpVersionsQuery::IsContinuationSmall(std::span<const std::string> outputs) const {
+  return std::ranges::all_of(outputs, [](const std::string& output) {
+    return output.size() <= kMaxSmallOutputBytes &&
+           std::ranges::all_of(ParseMessage<wire::NoOpReport>(output).slots(),
+                               [](const auto& replica) { return replica.no_ops().empty(); });
+  });
 }
 
 std::optional<SlotTask> NoOpVersionsQuery::ContinueQuery(const SnapshotContext& context,

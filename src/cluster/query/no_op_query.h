@@ -6,7 +6,7 @@
 
 namespace spantree {
 
-// Its shared input is a VersionRange, and its output a wire::NoOpReport.
+// Its input is a VersionRange, and its output a wire::NoOpReport.
 extern const SlotFunction kFindNoOpsFunction;  // NOLINT(readability-identifier-naming)
 
 class NoOpVersionsQuery : public SnapshotQuery {
@@ -18,8 +18,12 @@ class NoOpVersionsQuery : public SnapshotQuery {
   std::optional<SlotTask> ContinueQuery(const SnapshotContext& context,
                                         std::string_view output) override;
   Result<AnalysisResult> GetResult(const AnalysisQuery& request) override;
+  bool IsSmall() const override { return no_op_versions_.size() <= kMaxSmallNoOpCount; }
+  bool IsContinuationSmall(std::span<const std::string> outputs) const override;
 
  private:
+  static constexpr size_t kMaxSmallNoOpCount = 1024;
+
   VersionRange versions_;
   Version view_version_;
   Version first_retained_version_;       // `no_op_versions_` is complete from here on.

@@ -143,13 +143,13 @@ void QueryRunner::ChooseView() {
     step_context_.view = replica->view;
     step_context_.epochs = replica->epochs;
     views_.WaitForIndex(replica->view, lifetime_.Guard([this] {
-      RunStep([steps = steps_, context = step_context_] { return steps->StartQuery(context); });
+      RunStep(steps_->IsSmall(), [steps = steps_, context = step_context_] { return steps->StartQuery(context); });
     }));
   }));
 }
 
-void QueryRunner::RunStep(std::function<std::optional<SlotTask>()> step) {
-  context_.RunWork(steps_->IsSmall(), Lane::kQueryStep, std::move(step),
+void QueryRunner::RunStep(bool is_small, std::function<std::optional<SlotTask>()> step) {
+  context_.RunWork(is_small, Lane::kQueryStep, std::move(step),
                    lifetime_.Guard([this](std::optional<SlotTask> task) {
                      if (!task) return CompleteQuery(step_context_.view->GetVersion());
                      PrepareTask(std::make_shared<const SlotTask>(std::move(*task)));
@@ -212,7 +212,8 @@ void QueryRunner::FinishTask(const std::shared_ptr<const SlotTask>& task, SlotCa
 
 void QueryRunner::ContinueSteps(const std::shared_ptr<const SlotTask>& task,
                                 std::vector<std::string> outputs) {
-  RunStep([steps = steps_, context = step_context_, task, outputs = std::move(outputs)]() mutable {
+  const bool is_small = steps_->IsContinuationSmall(outputs);
+  RunStep(is_small, [steps = steps_, context = step_context_, task, outputs = std::move(outputs)]() mutable {
     return steps->ContinueQuery(
         context, CombineOutputs(*task->function, task->shared_input, std::move(outputs)));
   });

@@ -35,7 +35,7 @@ class QueryRunner {
                 std::function<void(std::vector<std::string>)> on_pinned);
   // Starts the steps with a view at `min_version_`.
   void ChooseView();
-  void RunStep(std::function<std::optional<SlotTask>()> step);
+  void RunStep(bool is_small, std::function<std::optional<SlotTask>()> step);
   void PrepareTask(const std::shared_ptr<const SlotTask>& task);
   void BuildRequest(const std::shared_ptr<const SlotTask>& task);
   void SendTask(const std::shared_ptr<const SlotTask>& task, wire::SlotRequest request);

@@ -69,6 +69,10 @@ class SnapshotSteps {
   // If true, the steps, the results and each task without labels take only microseconds.
   // Such a task must have an input for each of its slots.
   virtual bool IsSmall() const { return false; }
+  // Replaces IsSmall for the call of ContinueQuery that gets these outputs of the slots.
+  virtual bool IsContinuationSmall(std::span<const std::string> /*outputs*/) const {
+    return IsSmall();
+  }
 };
 
 // The steps that answer the request from which it was created.
