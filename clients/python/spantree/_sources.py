@@ -172,7 +172,8 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
         """Ignored columns may share a title."""
         if title in index_titles:
             return [frame.index.get_level_values(title)]
-        return [column for _, column in frame[[title]].items()]
+        selection = frame[title] if frame.columns.nlevels == 1 else frame[[title]]
+        return [selection] if selection.ndim == 1 else [each for _, each in selection.items()]
 
     # Column by column, because pandas converts the ids of a row to the cost's float type.
     series: list[Iterable[Any]] = []
