@@ -7,6 +7,7 @@
 #include "log/diverged_log.h"
 #include "log/segment_store.h"
 #include "log/version_gap.h"
+#include "raft/members.h"
 #include "recovery/recovery.h"
 
 namespace spantree {
@@ -116,6 +117,8 @@ ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire:
   *recovery.mutable_plan() = plan;
   *recovery.mutable_survivor() =
       *std::ranges::find(plan.survivors(), node, &wire::RecoveryPlan::Survivor::node);
+  if (summary.history().timelines().empty() && summary.log().history().timelines().empty())
+    recovery.set_own_recovery_count(summary.log().history().first_release_recovery_count());
   WriteCheckpoint(directories.gateway, kRecoveryFileName, {},
                   [&](const BlockSink& sink) { sink(recovery.SerializeAsString()); });
   FinishRecovery(directories);
@@ -139,6 +142,9 @@ void FinishRecovery(const ServiceDirectories& directories) {
   Membership membership = ReadMembership(directories.gateway).value_or(Membership{.node = node});
   membership.placement = plan.placement();
   membership.history = plan.history();
+  // As in NodeContext::GetFirstReleaseRevision, which ignores a log that has a timeline.
+  if (std::optional<uint64_t>& revision = membership.first_release_revision)
+    revision = std::max(*revision, recovery.own_recovery_count() << kRevisionBitsPerRecovery);
   WriteMembership(directories.gateway, membership);
   // The plan confirms only the directory in which it was committed.
   WriteHistoryFile(directories.gateway, plan.history(), reader->is_copy());

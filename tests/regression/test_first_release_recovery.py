@@ -323,6 +323,13 @@ def test_log_shows_a_recovery_that_the_stored_map_lacks(cluster):
     check_recovered_graph(cluster)
 
 
+@pytest.mark.parametrize("cluster", ["outdated"], indirect=True)
+def test_offline_recovery_keeps_checkpoints_that_only_the_log_confirms(cluster):
+    cluster.recover_nodes([0, 1])
+    assert list_stored_link_ids(cluster) == KEPT_LINK_IDS
+    assert not list(cluster.directory.glob("node-?/shard/*.diverged"))
+
+
 def check_merged_graph(cluster):
     """The kept links cost 9 each, and a discarded one in place of link 1 costs 5."""
     for node in cluster.processes:
