@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kMaxSmallOutputBytes = 4 << 10;
 
-std::string FindNoOps(SlotSnapshot& snapshot, std::string_view /*shared_input*/, std::string_view versions,
-                      Runtime& /*runtime*/) {
+std::string FindNoOps(SlotSnapshot& snapshot, std::string_view /*shared_input*/,
+                      std::string_view versions, Runtime& /*runtime*/) {
   wire::NoOpReport report;
   *report.add_slots() = snapshot.FindNoOps(DecodeStruct<VersionRange>(versions));
   return report.SerializeAsString();

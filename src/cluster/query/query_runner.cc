@@ -143,7 +143,8 @@ void QueryRunner::ChooseView() {
     step_context_.view = replica->view;
     step_context_.epochs = replica->epochs;
     views_.WaitForIndex(replica->view, lifetime_.Guard([this] {
-      RunStep(steps_->IsSmall(), [steps = steps_, context = step_context_] { return steps->StartQuery(context); });
+      RunStep(steps_->IsSmall(),
+              [steps = steps_, context = step_context_] { return steps->StartQuery(context); });
     }));
   }));
 }
@@ -213,10 +214,11 @@ void QueryRunner::FinishTask(const std::shared_ptr<const SlotTask>& task, SlotCa
 void QueryRunner::ContinueSteps(const std::shared_ptr<const SlotTask>& task,
                                 std::vector<std::string> outputs) {
   const bool is_small = steps_->IsContinuationSmall(outputs);
-  RunStep(is_small, [steps = steps_, context = step_context_, task, outputs = std::move(outputs)]() mutable {
-    return steps->ContinueQuery(
-        context, CombineOutputs(*task->function, task->shared_input, std::move(outputs)));
-  });
+  RunStep(is_small,
+          [steps = steps_, context = step_context_, task, outputs = std::move(outputs)]() mutable {
+            return steps->ContinueQuery(
+                context, CombineOutputs(*task->function, task->shared_input, std::move(outputs)));
+          });
 }
 
 }  // namespace spantree
