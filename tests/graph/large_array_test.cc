@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 namespace spantree {
@@ -20,6 +21,24 @@ TEST(LargeArrayTest, StartsZeroedAndKeepsContentsWhileOtherArraysAreReplaced) {
     ASSERT_EQ(std::ranges::count(array, 0U), size);
     std::ranges::fill(array, index + 1);
   }
+}
+
+TEST(LargeArrayTest, ReusesAdjacentFreedBlocksAtTheirAddresses) {
+  ReleaseFreeMemory(/*peak_array_bytes=*/0);
+  const auto allocate_pages = [](size_t page_count) {
+    return static_cast<std::byte*>(AllocateBytes(page_count * kHugePageBytes, Contents::kZero));
+  };
+  std::byte* const start = allocate_pages(6);
+  start[2 * kHugePageBytes] = std::byte{1};
+  FreeBytes(start, 6 * kHugePageBytes);
+  const std::array blocks = {allocate_pages(2), allocate_pages(2), allocate_pages(2)};
+  EXPECT_EQ(blocks, (std::array{start, start + 2 * kHugePageBytes, start + 4 * kHugePageBytes}));
+  EXPECT_EQ(*blocks[1], std::byte{0});
+  EXPECT_EQ(GetRetainedArrayBytes(), 0);
+  for (const size_t index : {0, 2, 1}) FreeBytes(blocks[index], 2 * kHugePageBytes);
+  std::byte* const merged = allocate_pages(6);
+  EXPECT_EQ(merged, start);
+  FreeBytes(merged, 6 * kHugePageBytes);
 }
 
 // The arrays are not touched, so they take no memory.
