@@ -103,11 +103,11 @@ class Comparison {
     tree.RebuildBase();
     const BaseNodes& nodes = tree.base->nodes();
     KruskalOrderIndex(nodes).CountBytes();  // Spares both builds the faults of fresh pages.
-    BoruvkaTree boruvka(nodes);
-    MeasureStage("base build Boruvka", nodes.size(), [&] { boruvka.BuildClusters(); });
+    std::optional<BoruvkaTree> boruvka;
+    MeasureStage("base build Boruvka", nodes.size(), [&] { boruvka.emplace(nodes); });
     std::optional<KruskalOrderIndex> kruskal;
     MeasureStage("base build Kruskal order", nodes.size(), [&] { kruskal.emplace(nodes); });
-    PrintBytes("Boruvka", boruvka.CountBytes());
+    PrintBytes("Boruvka", boruvka->CountBytes());
     PrintBytes("Kruskal order", kruskal->CountBytes());
     for (const auto& [kind, sites] : query_sites_) {
       const std::vector<TourPosition> positions = tree.FindPositions(sites);
@@ -116,7 +116,7 @@ class Comparison {
       for (uint32_t index = 0; index < sites.size() / 2; ++index) {
         segments.push_back({positions[2 * index], positions[2 * index + 1], index});
       }
-      SPANTREE_CHECK(FindMaxima(boruvka, "base " + kind + " Boruvka", segments) ==
+      SPANTREE_CHECK(FindMaxima(*boruvka, "base " + kind + " Boruvka", segments) ==
                          FindMaxima(*kruskal, "base " + kind + " Kruskal order", segments),
                      "different answers: kind={}", kind);
     }

@@ -1,7 +1,8 @@
-// The sites and links of a tree as one array, in the tour order of the sites. Immutable once built.
+// The sites and links of a tree as arrays in the tour order of the sites. Immutable once built.
 #pragma once
 
-#include <atomic>
+#include <memory>
+#include <mutex>
 #include <span>
 
 #include "forest/site_tokens.h"
@@ -14,9 +15,22 @@ struct BaseNode {
   SiteId site;
   LinkKey link_key;
   TourPosition position;
+};
+
+// A node without its link's key.
+struct NodeRecord {
+  SiteId site;
+  TourPosition position;
   uint32_t packed_link;  // Decoded by BaseNodes::GetParentLink.
 };
-static_assert(sizeof(BaseNode) == 32);
+
+// The part of the nodes that a path index reads. It outlives the rest during a rebuild.
+struct NodeKeys {
+  SiteTokens tokens;
+  UninitializedVector<LinkKey> link_keys;  // By node.
+
+  size_t CountBytes() const { return tokens.CountBytes() + link_keys.size() * sizeof(LinkKey); }
+};
 
 // Where the link from a node to its parent lies in the tree and in the tour.
 struct ParentLink {
@@ -53,56 +67,61 @@ constexpr uint32_t GetTourLength(uint64_t site_count) { return 3 * site_count + 
 
 class BaseNodes {
  public:
-  // SetSite and SetLink must follow for all sites and links, in any order and on any threads,
+  // SetSites and SetLinks must follow for all sites and links, in any order and on any threads,
   // and then ShrinkToFit.
   explicit BaseNodes(SiteTokens tokens);
-  void SetSite(const TreeSite& site) {
-    BaseNode& node = nodes_[GetNodeAt(site.position)];
-    node.site = site.id;
-    node.position = site.position;
-  }
-  void SetLink(const LinkRecord& link) {
-    const uint32_t node = GetNodeAt(link.child_position);
-    nodes_[node].link_key = link.key;
-    nodes_[node].packed_link = PackLink(node, link);
-  }
-  void ShrinkToFit();
+  void SetSites(std::span<const TreeSite> sites);
+  void SetLinks(std::span<const LinkRecord> links);
+  void ShrinkToFit() { overflow_links_.shrink_to_fit(); }
 
-  // Prefetches in two stages, for a loop that is at get_position(index) of `count` positions.
-  template <class GetPosition>
-  [[gnu::always_inline]] void PrefetchNodes(size_t index, size_t count,
-                                            GetPosition get_position) const {
-    if (index + 2 * kPrefetchDistance >= count) return;
-    tokens_.PrefetchRank(get_position(index + 2 * kPrefetchDistance));
-    __builtin_prefetch(data() + GetNodeAt(get_position(index + kPrefetchDistance)));
+  uint32_t size() const { return records_.size(); }
+  BaseNode operator[](uint32_t node) const {
+    return {records_[node].site, keys_->link_keys[node], records_[node].position};
   }
-
-  uint32_t size() const { return nodes_.size(); }
-  const BaseNode* data() const { return nodes_.data(); }
-  const BaseNode& operator[](uint32_t node) const { return nodes_[node]; }
+  std::span<const NodeRecord> records() const { return records_; }
+  const std::shared_ptr<NodeKeys>& keys() const { return keys_; }
+  // Without keys().
+  size_t CountBytes() const {
+    return size() * sizeof(NodeRecord) + overflow_links_.size() * sizeof(ParentLink);
+  }
 
   // For a loop over all nodes. The hardware prefetcher stops at the end of each page.
-  const BaseNode& ScanNode(uint32_t node) const {
-    __builtin_prefetch(data() + std::min(node + 4 * kPrefetchDistance, size()));
-    return nodes_[node];
+  [[gnu::always_inline]] BaseNode ScanNode(uint32_t node) const {
+    PrefetchNode(std::min(node + 4 * kPrefetchDistance, size() - 1));
+    return (*this)[node];
+  }
+  [[gnu::always_inline]] void PrefetchNode(uint32_t node) const {
+    __builtin_prefetch(&records_[node]);
+    __builtin_prefetch(&keys_->link_keys[node]);
   }
 
   // `position` must be the token of a site or of the root.
-  uint32_t GetNodeAt(TourPosition position) const { return tokens_.GetRank(position); }
-  const SiteTokens& tokens() const { return tokens_; }
+  uint32_t GetNodeAt(TourPosition position) const { return tokens().GetRank(position); }
+  // Returns GetNodeAt(get_position(index)) for each index below `count`.
+  template <class GetPosition>
+  std::vector<uint32_t> ListNodesAt(size_t count, GetPosition get_position) const {
+    const SiteTokens& site_tokens = tokens();
+    std::vector<uint32_t> nodes(count);
+    for (size_t index = 0; index < count; ++index) {
+      site_tokens.PrefetchRank(get_position(std::min(index + kPrefetchDistance, count - 1)));
+      nodes[index] = site_tokens.GetRank(get_position(index));
+    }
+    return nodes;
+  }
+  const SiteTokens& tokens() const { return keys_->tokens; }
 
-  // Reads the node. Does nothing if `node` >= size().
+  // Reads the node's record. Does nothing if `node` >= size().
   [[gnu::always_inline]] void PrefetchParentLink(size_t node) const {
     if (node >= size()) return;
-    const uint32_t packed = nodes_[node].packed_link;
+    const uint32_t packed = records_[node].packed_link;
     __builtin_prefetch(overflow_links_.data() + size_t{packed >> 1} * (packed & 1));
   }
   ParentLink GetParentLink(uint32_t node) const {
-    const uint32_t packed = nodes_[node].packed_link;
+    const uint32_t packed = records_[node].packed_link;
     if ((packed & 1) != 0) [[unlikely]] {
       return overflow_links_[packed >> 1];
     }
-    const uint32_t position = nodes_[node].position.value;
+    const uint32_t position = records_[node].position.value;
     return {node + (static_cast<int32_t>(packed) >> kParentShift), packed >> 1 & 1,
             TourPosition(position - 1 - 3 * (packed >> kEntryShift & kMaxDescendantCount)),
             TourPosition(position + 1 + 3 * (packed >> kExitShift & kMaxDescendantCount))};
@@ -110,9 +129,9 @@ class BaseNodes {
 
   TreeLink GetLink(uint32_t node) const {
     const ParentLink link = GetParentLink(node);
-    const BaseNode& child = nodes_[node];
-    const BaseNode& parent = nodes_[link.parent];
-    const auto [cost, id] = child.link_key;
+    const NodeRecord& child = records_[node];
+    const NodeRecord& parent = records_[link.parent];
+    const auto [cost, id] = keys_->link_keys[node];
     if (link.child_side == 0) {
       return {{id, child.site, parent.site, cost},
               {child.position, parent.position},
@@ -133,25 +152,10 @@ class BaseNodes {
   static constexpr uint32_t kMaxDescendantCount = (1U << (kExitShift - kEntryShift)) - 1;
   static constexpr uint32_t kParentRange = 1U << (32 - kParentShift);
 
-  uint32_t PackLink(uint32_t node, const LinkRecord& link) {
-    const uint32_t parent = GetNodeAt(TourPosition(link.parent_position));
-    const uint32_t before_count = (link.child_position.value - link.entry_token.value) / 3;
-    const uint32_t after_count = (link.exit_token.value - link.child_position.value) / 3;
-    const uint32_t child_side = link.child_side;
-    if ((before_count | after_count) <= kMaxDescendantCount &&
-        parent - node + kParentRange / 2 < kParentRange) [[likely]] {
-      return child_side << 1 | before_count << kEntryShift | after_count << kExitShift |
-             (parent - node) << kParentShift;
-    }
-    const uint32_t index = std::atomic_ref(overflow_count_).fetch_add(1, std::memory_order_relaxed);
-    overflow_links_[index] = {parent, child_side, link.entry_token, link.exit_token};
-    return 2 * index + 1;
-  }
-
-  SiteTokens tokens_;
-  LargeArray<BaseNode> nodes_;
-  LargeArray<ParentLink> overflow_links_;  // In arbitrary order.
-  uint32_t overflow_count_ = 0;
+  std::shared_ptr<NodeKeys> keys_;
+  UninitializedVector<NodeRecord> records_;
+  LargeVector<ParentLink> overflow_links_;  // In arbitrary order.
+  std::mutex overflow_mutex_;               // For SetLinks.
 };
 
 }  // namespace spantree

@@ -1,22 +1,30 @@
 #include "forest/base_tree.h"
 
-#include "forest/parallel_tasks.h"
-
 namespace spantree {
+namespace {
 
-BaseTree::BaseTree(BaseNodes nodes)
-    : nodes_(std::move(nodes)), path_index_(nodes_), site_directory_(0), link_directory_(0) {
-  nodes_.ShrinkToFit();
-  const uint32_t end = nodes_.size();
-  RunConcurrently(
-      end, [&] { path_index_.BuildClusters(); },
-      [&] {
-        site_directory_ = {1, end, [&](uint32_t node) { return nodes_.ScanNode(node).site; }};
-      },
-      [&] {
-        link_directory_ = {
-            1, end, [&](uint32_t node) { return GetTreeLinkId(nodes_.ScanNode(node).link_key); }};
-      });
+template <class Element, class GetId>
+IdDirectory IndexNodes(std::span<const Element> elements, GetId get_id) {
+  return {1, static_cast<uint32_t>(elements.size()), [=](uint32_t node) {
+            // The hardware prefetcher stops at the end of each page.
+            __builtin_prefetch(
+                &elements[std::min<size_t>(node + 4 * kPrefetchDistance, elements.size() - 1)]);
+            return get_id(elements[node]);
+          }};
+}
+
+}  // namespace
+
+// One directory after the other, because each has temporary arrays.
+BaseTree::BaseTree(std::shared_ptr<const BaseNodes> nodes)
+    : nodes_(std::move(nodes)),
+      site_directory_(
+          IndexNodes(nodes_->records(), [](const NodeRecord& record) { return record.site; })),
+      link_directory_(IndexNodes<LinkKey>(nodes_->keys()->link_keys,
+                                          [](LinkKey key) { return GetTreeLinkId(key); })) {}
+
+size_t BaseTree::CountBytes() const {
+  return nodes_->CountBytes() + site_directory_.CountBytes() + link_directory_.CountBytes();
 }
 
 }  // namespace spantree

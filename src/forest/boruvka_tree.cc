@@ -4,17 +4,27 @@
 #include <bit>
 #include <utility>
 
+#include "forest/parallel_tasks.h"
+
 namespace spantree {
 namespace {
 
 constexpr uint32_t kUnassigned = ~uint32_t{0};
 
+// An odd Leaf::packed_links is 2 * (index in far_leaves_) + 1. An even one holds two signed
+// offsets: from bit 1, that of the parent from the origin of the leaf's block; and from bit 17,
+// that of the selected link's node from the leaf's own.
+constexpr int kSelectedShift = 17;
+constexpr uint32_t kParentRange = 1U << (kSelectedShift - 1);
+constexpr uint32_t kSelectedRange = 1U << (32 - kSelectedShift);
+constexpr uint32_t kLeavesPerBlock = 8192;
+
 }  // namespace
 
 // The tree whose vertices are the clusters of one level. Vertex 0 is the root and has no link.
 struct BoruvkaTree::ContractedTree {
-  LargeVector<uint32_t> parents;
-  LargeVector<Weight> weights;
+  UninitializedVector<uint32_t> parents;
+  UninitializedVector<Weight> weights;
 };
 
 // A terminal on its way up, with the maximum of the links selected so far.
@@ -25,11 +35,23 @@ struct BoruvkaTree::Climber {
   uint32_t node;
 };
 
+inline BoruvkaTree::Weight BoruvkaTree::GetWeight(uint32_t node) const {
+  return uint64_t{GetCostBits(link_keys_[node].cost)} << 32 | node;
+}
+
+inline BoruvkaTree::LeafLinks BoruvkaTree::GetLeafLinks(uint32_t node) const {
+  const uint32_t packed = leaves_[node].packed_links;
+  if ((packed & 1) != 0) [[unlikely]] {
+    return far_leaves_[packed >> 1];
+  }
+  return {node + (static_cast<int32_t>(packed) >> kSelectedShift),
+          parent_origins_[node / kLeavesPerBlock] + static_cast<int16_t>(packed >> 1)};
+}
+
 inline bool BoruvkaTree::IsLighter(Weight left, Weight right) const {
   // True if the cost bits are equal and the nodes differ.
   if ((left ^ right) - 1 < kUnassigned) [[unlikely]] {
-    return nodes_[static_cast<uint32_t>(left)].link_key <
-           nodes_[static_cast<uint32_t>(right)].link_key;
+    return link_keys_[static_cast<uint32_t>(left)] < link_keys_[static_cast<uint32_t>(right)];
   }
   return left < right;
 }
@@ -41,61 +63,99 @@ inline BoruvkaTree::Weight BoruvkaTree::GetHeavier(Weight left, Weight right) co
   return std::max(left, right);
 }
 
-void BoruvkaTree::BuildClusters() {
-  if (nodes_.size() == 1) return;
-  ContractedTree tree;
-  tree.parents.reserve(nodes_.size());
-  tree.weights.reserve(nodes_.size());
-  for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    nodes_.PrefetchParentLink(node + 2 * kPrefetchDistance);
-    tree.parents.push_back(nodes_.GetParentLink(node).parent);
-    tree.weights.push_back(uint64_t{GetCostBits(nodes_.ScanNode(node).link_key.cost)} << 32 | node);
-  }
+BoruvkaTree::BoruvkaTree(const BaseNodes& nodes)
+    : keys_(nodes.keys()), link_keys_(keys_->link_keys.data()) {
+  if (nodes.size() == 1) return;
+  auto parents = GenerateValues(nodes.size(), [&](size_t node) -> uint32_t {
+    nodes.PrefetchParentLink(node + 2 * kPrefetchDistance);
+    return nodes.GetParentLink(node).parent;
+  });
+  auto first_level = AllocateResident<Cluster>(nodes.size());
+  ContractedTree tree =
+      BuildLevel(parents, [this](uint32_t node) { return GetWeight(node); }, 0, first_level.data());
+  parents = UninitializedVector<uint32_t>();
+  PackLeaves(first_level);
+  first_level = UninitializedVector<Cluster>();
+
   // The usual total. Reserved pages are resident if they are recycled ones.
-  clusters_.reserve(size_t{nodes_.size()} * 148 / 100);
-  while (tree.parents.size() > 1) AppendLevel(tree);
-  tree = {};
+  clusters_.reserve(tree.parents.size() * 3 / 2);
+  while (tree.parents.size() > 1) {
+    const size_t level_start = clusters_.size();
+    const size_t count = tree.parents.size();
+    // Each level is at most half the one below.
+    if (level_start + count > clusters_.capacity()) clusters_.reserve(level_start + 2 * count);
+    clusters_.resize(level_start + count);
+    tree = BuildLevel(
+        tree.parents, [&](uint32_t vertex) { return tree.weights[vertex]; }, clusters_.size(),
+        &clusters_[level_start]);
+  }
   ComputeBounds();
+}
+
+void BoruvkaTree::PackLeaves(std::span<const Cluster> level) {
+  leaves_ = AllocateResident<Leaf>(level.size());
+  // The parents are numbered in the order of their top nodes, so most are near this one.
+  uint32_t next_parent = 0;
+  for (uint32_t node = 0; node < level.size(); ++node) {
+    if (node % kLeavesPerBlock == 0) parent_origins_.push_back(next_parent);
+    const LeafLinks links = {static_cast<uint32_t>(level[node].selected_link), level[node].parent};
+    next_parent += links.parent == next_parent ? 1 : 0;
+    const uint32_t selected_offset = links.selected_node - node;
+    const uint32_t parent_offset = links.parent - parent_origins_.back();
+    if (selected_offset + kSelectedRange / 2 < kSelectedRange &&
+        parent_offset + kParentRange / 2 < kParentRange) [[likely]] {
+      leaves_[node].packed_links = selected_offset << kSelectedShift | parent_offset % kParentRange
+                                                                           << 1;
+    } else {
+      leaves_[node].packed_links = 2 * far_leaves_.size() + 1;
+      far_leaves_.push_back(links);
+    }
+  }
+  far_leaves_.shrink_to_fit();
 }
 
 void BoruvkaTree::ComputeBounds() {
   // The middle of the tour is likely to lie in the largest component.
   const auto is_virtual = [](Weight weight) { return weight >> 32 == GetCostBits(kVirtualCost); };
-  uint32_t top = nodes_.size() / 2;
+  uint32_t top = GetLeafLinks(leaves_.size() / 2).parent;
   while (top < clusters_.size() && !is_virtual(clusters_[top].selected_link)) {
     top = clusters_[top].parent;
   }
   // Clusters that are not below `top` inherit the highest value.
-  bounds_.assign(clusters_.size() + 1, UINT16_MAX);
-  bounds_[top] = 0;
+  LargeVector<uint16_t> bounds(clusters_.size() + 1, UINT16_MAX);
+  bounds[top] = 0;
   for (uint32_t index = top; index-- > 0;) {
     const Cluster cluster = clusters_[index];
-    bounds_[index] = std::max<uint16_t>(cluster.selected_link >> 48, bounds_[cluster.parent]);
+    bounds[index] = std::max<uint16_t>(cluster.selected_link >> 48, bounds[cluster.parent]);
   }
+  ForEachIndex(leaves_.size(), [&](uint32_t node) {
+    __builtin_prefetch(link_keys_ + std::min<size_t>(node + 4 * kPrefetchDistance, leaves_.size()));
+    const auto [selected_node, parent] = GetLeafLinks(node);
+    leaves_[node].bound = std::max<uint16_t>(GetWeight(selected_node) >> 48, bounds[parent]);
+  });
 }
 
-void BoruvkaTree::AppendLevel(ContractedTree& tree) {
-  auto& [parents, weights] = tree;
+// Writes one cluster per vertex of a ContractedTree to `level`, and returns the next tree.
+template <class GetVertexWeight>
+BoruvkaTree::ContractedTree BoruvkaTree::BuildLevel(std::span<const uint32_t> parents,
+                                                    GetVertexWeight get_weight,
+                                                    uint32_t next_level_start,
+                                                    Cluster* level) const {
   const uint32_t count = parents.size();
-  const uint32_t level_start = clusters_.size();
-  const uint32_t next_level_start = level_start + count;
-
-  // Each level is at most half the one below.
-  if (next_level_start > clusters_.capacity()) clusters_.reserve(size_t{next_level_start} + count);
 
   // 1. Each vertex selects its lightest link.
-  for (const Weight weight : weights) clusters_.push_back({weight, kUnassigned});
-  Cluster* const level = &clusters_[level_start];
+  ForEachIndex(count, [&](uint32_t vertex) { level[vertex] = {get_weight(vertex), kUnassigned}; });
   const auto get_later_parent = [&](uint32_t vertex) {
     return &level[parents[std::min(vertex + 4 * kPrefetchDistance, count - 1)]];
   };
   level[0].selected_link =
-      weights[std::find(parents.begin() + 1, parents.end(), 0) - parents.begin()];
+      get_weight(std::find(parents.begin() + 1, parents.end(), 0) - parents.begin());
   for (uint32_t vertex = 1; vertex < count; ++vertex) {
     __builtin_prefetch(get_later_parent(vertex));
     Cluster& parent = level[parents[vertex]];
     const Weight previous = parent.selected_link;
-    parent.selected_link = previous ^ weights[vertex] ^ GetHeavier(previous, weights[vertex]);
+    const Weight weight = get_weight(vertex);
+    parent.selected_link = previous ^ weight ^ GetHeavier(previous, weight);
   }
 
   // 2. A vertex whose parent link nobody selected is the top of a new cluster.
@@ -103,8 +163,10 @@ void BoruvkaTree::AppendLevel(ContractedTree& tree) {
   level[0].parent = next_level_start;
   for (uint32_t vertex = 1; vertex < count; ++vertex) {
     __builtin_prefetch(get_later_parent(vertex));
-    const uint32_t is_top = static_cast<uint32_t>(level[vertex].selected_link != weights[vertex]) &
-                            (level[parents[vertex]].selected_link != weights[vertex]);
+    const auto link = static_cast<uint32_t>(get_weight(vertex));
+    const uint32_t is_top =
+        static_cast<uint32_t>(static_cast<uint32_t>(level[vertex].selected_link) != link) &
+        (static_cast<uint32_t>(level[parents[vertex]].selected_link) != link);
     level[vertex].parent = (next_level_start + next_count) | (is_top - 1);
     next_count += is_top;
   }
@@ -124,17 +186,22 @@ void BoruvkaTree::AppendLevel(ContractedTree& tree) {
     }
   }
 
-  // 4. Contract in place: the links between clusters remain, in the order of their top vertices.
-  next_count = 1;
-  for (uint32_t vertex = 1; vertex < count; ++vertex) {
+  // 4. The links between clusters remain, in the order of their top vertices. Each vertex writes
+  // the next element, and only a top keeps it, so the loop has no branch.
+  ContractedTree next = {AllocateResident<uint32_t>(next_count + 1),
+                         AllocateResident<Weight>(next_count + 1)};
+  next.parents[0] = 0;
+  next.weights[0] = 0;
+  for (uint32_t vertex = 1, index = 1; vertex < count; ++vertex) {
     __builtin_prefetch(get_later_parent(vertex));
     const uint32_t parent_cluster = level[parents[vertex]].parent;
-    parents[next_count] = parent_cluster - next_level_start;
-    weights[next_count] = weights[vertex];
-    next_count += level[vertex].parent != parent_cluster;
+    next.parents[index] = parent_cluster - next_level_start;
+    next.weights[index] = get_weight(vertex);
+    index += level[vertex].parent != parent_cluster;
   }
-  parents.resize(next_count);
-  weights.resize(next_count);
+  next.parents.pop_back();
+  next.weights.pop_back();
+  return next;
 }
 
 void BoruvkaTree::RaiseMaxima(std::span<const PathSegment> segments,
@@ -149,26 +216,55 @@ void BoruvkaTree::RaiseMaxima(std::span<const PathSegment> segments,
   constexpr size_t kBatchSize = 128;
   std::array<Pair, kBatchSize> climbing;
   std::array<Pair, kBatchSize + 1> finished;
+  std::array<std::array<LeafLinks, 2>, kBatchSize> leaf_links;
+  const SiteTokens& tokens = keys_->tokens;
+  if (leaves_.empty()) return;
   for (size_t first = 0; first < segments.size(); first += kBatchSize) {
     const auto batch = segments.subspan(first, std::min(kBatchSize, segments.size() - first));
     for (const PathSegment& segment : batch) {
-      nodes_.tokens().PrefetchRank(segment.from);
-      nodes_.tokens().PrefetchRank(segment.to);
+      tokens.PrefetchRank(segment.from);
+      tokens.PrefetchRank(segment.to);
     }
     for (size_t index = 0; index < batch.size(); ++index) {
       const auto [from, to, result_index] = batch[index];
-      climbing[index] = {0, nodes_.GetNodeAt(from), nodes_.GetNodeAt(to), result_index};
-      __builtin_prefetch(&bounds_[climbing[index].from]);
-      __builtin_prefetch(&bounds_[climbing[index].to]);
+      climbing[index] = {0, tokens.GetRank(from), tokens.GetRank(to), result_index};
+      __builtin_prefetch(leaves_.data() + climbing[index].from);
+      __builtin_prefetch(leaves_.data() + climbing[index].to);
     }
     size_t climbing_count = 0;
     for (const Pair pair : std::span(climbing).first(batch.size())) {
-      const uint16_t bound = std::max(bounds_[pair.from], bounds_[pair.to]);
+      const uint16_t from_bound = leaves_[pair.from].bound;
+      const uint16_t to_bound = leaves_[pair.to].bound;
       climbing[climbing_count] = pair;
-      climbing_count += static_cast<size_t>(pair.from != pair.to) &
-                        (bound >= GetCostBits(maxima[pair.result_index].cost) >> 16);
+      climbing_count +=
+          static_cast<size_t>(pair.from != pair.to) &
+          (std::max(from_bound, to_bound) >= GetCostBits(maxima[pair.result_index].cost) >> 16);
     }
     size_t finished_count = 0;
+    // Field by field, because a load that spans several recent stores stalls.
+    const auto ascend_level = [&](const Pair& pair, Weight selected, uint32_t from, uint32_t to) {
+      const uint32_t result_index = pair.result_index;
+      const Weight maximum = GetHeavier(pair.maximum, selected);
+      climbing[climbing_count] = {maximum, from, to, result_index};
+      finished[finished_count] = {maximum, from, to, result_index};
+      climbing_count += from != to;
+      finished_count += from == to;
+    };
+    const auto leaf_pairs = std::span(climbing).first(std::exchange(climbing_count, 0));
+    for (size_t index = 0; index < leaf_pairs.size(); ++index) {
+      leaf_links[index] = {GetLeafLinks(leaf_pairs[index].from),
+                           GetLeafLinks(leaf_pairs[index].to)};
+      for (const auto [selected_node, parent] : leaf_links[index]) {
+        __builtin_prefetch(link_keys_ + selected_node);
+        __builtin_prefetch(clusters_.data() + parent);
+      }
+    }
+    for (size_t index = 0; index < leaf_pairs.size(); ++index) {
+      const auto [from, to] = leaf_links[index];
+      ascend_level(leaf_pairs[index],
+                   GetHeavier(GetWeight(from.selected_node), GetWeight(to.selected_node)),
+                   from.parent, to.parent);
+    }
     while (climbing_count > 0) {
       const auto pairs = std::span(climbing).first(std::exchange(climbing_count, 0));
       for (const Pair& pair : pairs) {
@@ -176,28 +272,21 @@ void BoruvkaTree::RaiseMaxima(std::span<const PathSegment> segments,
         __builtin_prefetch(&clusters_[pair.to]);
       }
       for (const Pair& pair : pairs) {
-        // Field by field, because a load that spans several recent stores stalls.
-        const uint32_t from = clusters_[pair.from].parent;
-        const uint32_t to = clusters_[pair.to].parent;
-        const uint32_t result_index = pair.result_index;
-        const Weight maximum = GetHeavier(
-            pair.maximum,
-            GetHeavier(clusters_[pair.from].selected_link, clusters_[pair.to].selected_link));
-        climbing[climbing_count] = {maximum, from, to, result_index};
-        finished[finished_count] = {maximum, from, to, result_index};
-        climbing_count += from != to;
-        finished_count += from == to;
+        const Cluster& from = clusters_[pair.from];
+        const Cluster& to = clusters_[pair.to];
+        ascend_level(pair, GetHeavier(from.selected_link, to.selected_link), from.parent,
+                     to.parent);
       }
     }
     size_t heavier_count = 0;
     for (const Pair& pair : std::span(finished).first(finished_count)) {
       if (pair.maximum >> 32 < GetCostBits(maxima[pair.result_index].cost)) continue;
-      __builtin_prefetch(&nodes_[static_cast<uint32_t>(pair.maximum)].link_key);
+      __builtin_prefetch(&link_keys_[static_cast<uint32_t>(pair.maximum)]);
       finished[heavier_count++] = pair;
     }
     for (const Pair& pair : std::span(finished).first(heavier_count)) {
       LinkKey& maximum = maxima[pair.result_index];
-      maximum = std::max(maximum, nodes_[static_cast<uint32_t>(pair.maximum)].link_key);
+      maximum = std::max(maximum, link_keys_[static_cast<uint32_t>(pair.maximum)]);
     }
   }
 }
@@ -238,16 +327,44 @@ inline size_t BoruvkaTree::MergeClimbers(std::span<const Climber> group, Climber
   return output_count;
 }
 
+void BoruvkaTree::AscendFromLeaves(std::span<Climber> climbers) const {
+  for (size_t index = 0; index < climbers.size(); ++index) {
+    __builtin_prefetch(
+        &leaves_[climbers[std::min(index + kPrefetchDistance, climbers.size() - 1)].cluster]);
+    const auto [selected_node, parent] = GetLeafLinks(climbers[index].cluster);
+    climbers[index].maximum = selected_node;
+    climbers[index].cluster = parent;
+  }
+  for (size_t index = 0; index < climbers.size(); ++index) {
+    if (index + kPrefetchDistance < climbers.size()) {
+      __builtin_prefetch(link_keys_ + climbers[index + kPrefetchDistance].maximum);
+    }
+    climbers[index].maximum = GetWeight(climbers[index].maximum);
+  }
+}
+
+void BoruvkaTree::AscendFromClusters(std::span<Climber> climbers) const {
+  for (size_t index = 0; index < climbers.size(); ++index) {
+    if (index + kPrefetchDistance < climbers.size()) {
+      __builtin_prefetch(&clusters_[climbers[index + kPrefetchDistance].cluster]);
+    }
+    Climber& climber = climbers[index];
+    const Cluster cluster = clusters_[climber.cluster];
+    climber.maximum = GetHeavier(climber.maximum, cluster.selected_link);
+    climber.cluster = cluster.parent;
+  }
+}
+
 void BoruvkaTree::CompressPaths(std::span<const Terminal> terminals, CompressedPaths& paths) const {
   LargeVector<Climber> climbers;
   climbers.reserve(terminals.size());
   for (const auto [group, position, node] : terminals) {
-    climbers.push_back({0, group, nodes_.GetNodeAt(position), node});
+    climbers.push_back({0, group, keys_->tokens.GetRank(position), node});
   }
   const size_t first_edge = paths.edges.size();
   paths.edges.reserve(first_edge + climbers.size());
   LargeVector<uint32_t> slots;
-  while (!climbers.empty()) {
+  for (bool is_leaf_level = true; !climbers.empty(); is_leaf_level = false) {
     size_t kept_count = 0;
     for (size_t begin = 0, end = 0; begin < climbers.size(); begin = end) {
       while (end < climbers.size() && climbers[end].group == climbers[begin].group) ++end;
@@ -256,18 +373,10 @@ void BoruvkaTree::CompressPaths(std::span<const Terminal> terminals, CompressedP
       if (merged_count > 1) kept_count += merged_count;
     }
     climbers.resize(kept_count);
-    for (size_t index = 0; index < kept_count; ++index) {
-      if (index + kPrefetchDistance < kept_count) {
-        __builtin_prefetch(&clusters_[climbers[index + kPrefetchDistance].cluster]);
-      }
-      Climber& climber = climbers[index];
-      const Cluster cluster = clusters_[climber.cluster];
-      climber.maximum = GetHeavier(climber.maximum, cluster.selected_link);
-      climber.cluster = cluster.parent;
-    }
+    is_leaf_level ? AscendFromLeaves(climbers) : AscendFromClusters(climbers);
   }
   for (auto& edge : std::span(paths.edges).subspan(first_edge)) {
-    edge.key = nodes_[edge.key.id.value].link_key;
+    edge.key = link_keys_[edge.key.id.value];
   }
 }
 

@@ -17,17 +17,18 @@ namespace spantree {
 
 class BoruvkaTree {
  public:
-  // `nodes` must outlive this object.
-  explicit BoruvkaTree(const BaseNodes& nodes) : nodes_(nodes) {}
-  // Must precede all queries.
-  void BuildClusters();
+  // Keeps only nodes.keys(). Takes 24 bytes per node at its peak, and 12 afterwards.
+  explicit BoruvkaTree(const BaseNodes& nodes);
 
   // Raises each maxima[result_index] to the maximum of its segments.
   void RaiseMaxima(std::span<const PathSegment> segments, std::span<LinkKey> maxima) const;
   // `terminals` must be sorted by group.
   void CompressPaths(std::span<const Terminal> terminals, CompressedPaths& paths) const;
+  const NodeKeys& keys() const { return *keys_; }
+  // Without keys().
   size_t CountBytes() const {
-    return clusters_.size() * sizeof(Cluster) + bounds_.size() * sizeof(uint16_t);
+    return leaves_.size() * sizeof(Leaf) + far_leaves_.size() * sizeof(LeafLinks) +
+           clusters_.size() * sizeof(Cluster);
   }
 
  private:
@@ -39,21 +40,40 @@ class BoruvkaTree {
     Weight selected_link;
     uint32_t parent;
   };
+  // A cluster of level 0, which has two thirds of all clusters.
+  struct [[gnu::packed]] Leaf {
+    uint32_t packed_links;  // Decoded by GetLeafLinks.
+    // The high 16 cost bits of the heaviest link selected on the way up to the top cluster of one
+    // large component. No path between two nodes is heavier than both their bounds.
+    uint16_t bound;
+  };
+  struct LeafLinks {
+    uint32_t selected_node;
+    uint32_t parent;
+  };
   struct ContractedTree;
   struct Climber;
 
+  Weight GetWeight(uint32_t node) const;
+  LeafLinks GetLeafLinks(uint32_t node) const;
   bool IsLighter(Weight left, Weight right) const;
   Weight GetHeavier(Weight left, Weight right) const;
-  void AppendLevel(ContractedTree& tree);
+  template <class GetVertexWeight>
+  ContractedTree BuildLevel(std::span<const uint32_t> parents, GetVertexWeight get_weight,
+                            uint32_t next_level_start, Cluster* level) const;
+  void PackLeaves(std::span<const Cluster> level);
   void ComputeBounds();
   size_t MergeClimbers(std::span<const Climber> group, Climber* output,
                        LargeVector<uint32_t>& slots, CompressedPaths& paths) const;
+  void AscendFromLeaves(std::span<Climber> climbers) const;
+  void AscendFromClusters(std::span<Climber> climbers) const;
 
-  const BaseNodes& nodes_;
-  LargeVector<Cluster> clusters_;  // All levels but the last, from level 0.
-  // Per cluster, the high 16 cost bits of the heaviest link selected on its way up to the top
-  // cluster of one large component. No path between two nodes is heavier than both their bounds.
-  LargeVector<uint16_t> bounds_;
+  std::shared_ptr<const NodeKeys> keys_;
+  const LinkKey* link_keys_;               // Those of `keys_`.
+  UninitializedVector<Leaf> leaves_;       // By node.
+  LargeVector<LeafLinks> far_leaves_;      // Those that do not fit a Leaf.
+  std::vector<uint32_t> parent_origins_;   // By block of leaves.
+  UninitializedVector<Cluster> clusters_;  // All levels but the last, from level 1.
 };
 
 }  // namespace spantree

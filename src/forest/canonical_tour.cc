@@ -116,8 +116,10 @@ SiteTokens ListSiteTokens(std::span<const Vertex> vertices) {
 // Writes the sites [begin, end), each with the link to its parent.
 void WriteNodes(const IndexedForest& forest, std::span<const Vertex> vertices, size_t begin,
                 size_t end, BaseNodes& nodes) {
-  std::vector<std::pair<SiteId, LinkRecord>> records;
-  records.reserve(end - begin);
+  std::vector<TreeSite> sites;
+  std::vector<LinkRecord> links;
+  sites.reserve(end - begin);
+  links.reserve(end - begin);
   for (size_t site = begin; site < end; ++site) {
     if (const Vertex& later = vertices[std::min(site + kPrefetchDistance, end - 1)];
         later.parent != kNone) {
@@ -129,31 +131,26 @@ void WriteNodes(const IndexedForest& forest, std::span<const Vertex> vertices, s
     const SiteId id(forest.site_ids[site]);
     const bool is_root = vertex.parent == kNone;
     const TourPosition entry_token(vertex.degree_or_entry);
-    records.emplace_back(
-        id,
-        LinkRecord{is_root ? GetKey(MakeVirtualLink(id)) : forest.links[vertex.end / 2].key,
-                   GetPosition(vertex), is_root ? 0 : GetPosition(vertices[vertex.parent]).value,
-                   is_root ? 0 : vertex.end % 2, entry_token,
-                   entry_token + (3 * vertex.subtree_size - 1)});
+    sites.push_back({id, GetPosition(vertex)});
+    links.push_back(LinkRecord{
+        is_root ? GetKey(MakeVirtualLink(id)) : forest.links[vertex.end / 2].key,
+        GetPosition(vertex), is_root ? 0 : GetPosition(vertices[vertex.parent]).value,
+        is_root ? 0 : vertex.end % 2, entry_token, entry_token + (3 * vertex.subtree_size - 1)});
   }
-  for (size_t index = 0; index < records.size(); ++index) {
-    nodes.PrefetchNodes(index, records.size(),
-                        [&](size_t next) { return records[next].second.child_position; });
-    const auto& [id, link] = records[index];
-    nodes.SetSite({id, link.child_position});
-    nodes.SetLink(link);
-  }
+  nodes.SetSites(sites);
+  nodes.SetLinks(links);
 }
 
 }  // namespace
 
-BaseNodes BuildCanonicalTour(const IndexedForest& forest) {
+std::shared_ptr<const BaseNodes> BuildCanonicalTour(const IndexedForest& forest) {
   LargeVector<Vertex> vertices = CreateVertices(forest);
   AssignEntryTokens(RemoveLeaves(vertices), vertices);
-  BaseNodes nodes(ListSiteTokens(vertices));
+  auto nodes = std::make_shared<BaseNodes>(ListSiteTokens(vertices));
   RunRangesInParallel(vertices.size(), kBatchSize, [&](size_t begin, size_t end) {
-    WriteNodes(forest, vertices, begin, end, nodes);
+    WriteNodes(forest, vertices, begin, end, *nodes);
   });
+  nodes->ShrinkToFit();
   return nodes;
 }
 

@@ -8,6 +8,6 @@ namespace spantree {
 
 // Returns a tour that is a function of the set of links alone, whatever the sites' indexes are.
 // Takes about 20 bytes per site besides `forest` and the result.
-BaseNodes BuildCanonicalTour(const IndexedForest& forest);
+std::shared_ptr<const BaseNodes> BuildCanonicalTour(const IndexedForest& forest);
 
 }  // namespace spantree

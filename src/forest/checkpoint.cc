@@ -3,6 +3,7 @@
 #include <array>
 
 #include "forest/forest_view.h"
+#include "forest/parallel_tasks.h"
 #include "graph/array_codec.h"
 
 namespace spantree {
@@ -51,6 +52,43 @@ ForestHeader ReadHeader(const BlockSource& source) {
   return DecodeArray<HeaderRecord>(block).at(0).header;
 }
 
+// Reads blocks until they have had `record_count` records, and calls visit(index of the first
+// record, records) for each on the compute threads.
+template <class Record, class Visit>
+void VisitBlocks(const BlockSource& source, uint64_t record_count, const Visit& visit) {
+  constexpr size_t kBlocksPerThread = 4;
+  for (uint64_t read_count = 0; read_count < record_count;) {
+    std::vector<std::pair<uint64_t, std::string>> blocks;
+    while (read_count < record_count &&
+           blocks.size() < kBlocksPerThread * GetComputeThreadCount()) {
+      read_count +=
+          blocks.emplace_back(read_count, ReadBlock(source)).second.size() / sizeof(Record);
+    }
+    SPANTREE_CHECK(read_count <= record_count,
+                   "forest checkpoint has {} records, but site_count={}", read_count, record_count);
+    RunInParallel(blocks.size(), [&](size_t index) {
+      visit(blocks[index].first, DecodeArray<Record>(blocks[index].second));
+    });
+  }
+}
+
+// Returns nodes that lack only their links.
+std::shared_ptr<BaseNodes> ReadSites(const BlockSource& source, uint64_t site_count) {
+  auto sites = AllocateResident<TreeSite>(site_count);
+  VisitBlocks<SiteRecord>(source, site_count, [&](uint64_t index, const auto& records) {
+    for (const SiteRecord record : records) {
+      sites[index++] = {SiteId(record.id), TourPosition(record.position)};
+    }
+  });
+  SiteTokens tokens(GetTourLength(site_count));
+  for (const TreeSite& site : sites) tokens.SetToken(site.position, true);
+  auto nodes = std::make_shared<BaseNodes>(std::move(tokens));
+  RunRangesInParallel(sites.size(), 8 * kTaskSize, [&](size_t begin, size_t end) {
+    nodes->SetSites(std::span(sites).subspan(begin, end - begin));
+  });
+  return nodes;
+}
+
 }  // namespace
 
 void ForestView::WriteBlocks(const BlockSink& sink) const {
@@ -61,24 +99,13 @@ void ForestView::WriteBlocks(const BlockSink& sink) const {
 
 ForestView ForestView::ReadBlocks(const BlockSource& source) {
   const ForestHeader header = ReadHeader(source);
-  BaseTreeBuilder builder;
-  builder.ReserveSites(header.summary.site_count);
-  for (uint64_t site_count = 0; site_count < header.summary.site_count;) {
-    std::vector<TreeSite> sites;
-    for (const SiteRecord record : DecodeArray<SiteRecord>(ReadBlock(source))) {
-      sites.push_back({SiteId(record.id), TourPosition(record.position)});
-    }
-    builder.AddSites(sites);
-    site_count += sites.size();
-  }
+  const std::shared_ptr<BaseNodes> nodes = ReadSites(source, header.summary.site_count);
   // Each site has one link toward the root.
-  for (uint64_t link_count = 0; link_count < header.summary.site_count;) {
-    const auto links = DecodeArray<LinkRecord>(ReadBlock(source));
-    builder.AddLinks(links);
-    link_count += links.size();
-  }
+  VisitBlocks<LinkRecord>(source, header.summary.site_count,
+                          [&](uint64_t, const auto& links) { nodes->SetLinks(links); });
   SPANTREE_CHECK(!source(), "forest checkpoint has trailing blocks");
-  return {header, {builder.Finish(), {}}};
+  nodes->ShrinkToFit();
+  return {header, LayeredTree::IndexNodes(nodes)};
 }
 
 }  // namespace spantree

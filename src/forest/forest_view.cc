@@ -32,6 +32,24 @@ std::vector<PathMaxResult> FindPathMaxima(const LayeredTree& tree, std::span<con
 
 }  // namespace
 
+std::vector<MemoryPart> ForestView::ListMemoryParts() const {
+  std::vector<MemoryPart> parts = lookup_tree().ListMemoryParts();
+  if (IsIndexed()) std::ranges::copy(GetIndexedTree().ListMemoryParts(), std::back_inserter(parts));
+  std::ranges::sort(parts, {}, &MemoryPart::address);
+  parts.erase(std::ranges::unique(parts, {}, &MemoryPart::address).begin(), parts.end());
+  return parts;
+}
+
+uint64_t ForestView::CountBytesNotIn(const ForestView& other) const {
+  const std::vector<MemoryPart> other_parts = other.ListMemoryParts();
+  uint64_t byte_count = 0;
+  for (const auto [address, part_bytes] : ListMemoryParts()) {
+    if (std::ranges::count(other_parts, address, &MemoryPart::address) == 0)
+      byte_count += part_bytes;
+  }
+  return byte_count;
+}
+
 QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
   std::vector<TreeLinkId> link_ids;
   std::vector<SiteId> sites;

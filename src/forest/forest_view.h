@@ -41,6 +41,10 @@ class ForestView {
   bool SharesBaseWith(const ForestView& other) const {
     return lookup_tree().base == other.lookup_tree().base;
   }
+  // The parts that this view keeps in memory. Views that share a part list the same address.
+  std::vector<MemoryPart> ListMemoryParts() const;
+  // The bytes that this view keeps in memory beyond those of `other`.
+  uint64_t CountBytesNotIn(const ForestView& other) const;
 
   QueryResults AnswerQueries(std::span<const Query> queries) const;
   // The position of an unknown site is 0.

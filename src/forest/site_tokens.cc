@@ -1,6 +1,6 @@
 #include "forest/site_tokens.h"
 
-#include "forest/parallel_tasks.h"
+#include <algorithm>
 
 namespace spantree {
 
@@ -37,19 +37,6 @@ void SiteTokens::CopyTokens(const SiteTokens& source, const Splice& splice) {
       remaining -= count;
     }
   }
-}
-
-LargeVector<TourPosition> SiteTokens::ListPositions(const Splice& splice) const {
-  LargeVector<TourPosition> positions(words_.back().rank);
-  RunRangesInParallel(words_.size(), kTaskSize, [&](size_t begin, size_t end) {
-    for (size_t word = begin; word < end; ++word) {
-      uint32_t rank = words_[word].rank;
-      for (uint32_t bits = words_[word].bits; bits != 0; bits &= bits - 1) {
-        positions[rank++] = splice.Translate(TourPosition(32 * word + std::countr_zero(bits)));
-      }
-    }
-  });
-  return positions;
 }
 
 uint32_t SiteTokens::ComputeRanks() {

@@ -20,9 +20,6 @@ class SiteTokens {
   // Must follow all changes. Returns the number of set positions.
   uint32_t ComputeRanks();
 
-  // Returns the set positions in order, each translated by `splice`.
-  LargeVector<TourPosition> ListPositions(const Splice& splice) const;
-
   // The number of set positions before `position`.
   uint32_t GetRank(TourPosition position) const {
     const RankWord word = words_[position.value / 32];
@@ -32,6 +29,7 @@ class SiteTokens {
     __builtin_prefetch(&words_[position.value / 32]);
   }
   uint32_t tour_length() const { return tour_length_; }
+  size_t CountBytes() const { return words_.size() * sizeof(RankWord); }
 
  private:
   struct RankWord {

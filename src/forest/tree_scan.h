@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "forest/base_tree.h"
@@ -15,7 +14,6 @@ class TreeVisitor {
  public:
   virtual ~TreeVisitor() = default;
 
-  virtual void ReserveSites(size_t /*max_site_count*/) {}
   virtual void AddSites(std::span<const TreeSite> sites) = 0;
   virtual void AddLinks(std::span<const LinkRecord> links) = 0;
 };
@@ -23,21 +21,6 @@ class TreeVisitor {
 // Visits the tree that results from applying `change` to `base`.
 void ScanTree(const BaseTree& base, const TourChange& change, TreeVisitor& visitor);
 // Returns the nodes of that tree.
-BaseNodes MergeNodes(const BaseTree& base, const TourChange& change);
-
-class BaseTreeBuilder : public TreeVisitor {
- public:
-  void ReserveSites(size_t max_site_count) override { sites_.reserve(max_site_count); }
-  void AddSites(std::span<const TreeSite> sites) override;
-  void AddLinks(std::span<const LinkRecord> links) override;
-  std::shared_ptr<const BaseTree> Finish();
-
- private:
-  BaseNodes& GetNodes();
-
-  LargeVector<TreeSite> sites_;
-  std::optional<BaseNodes> nodes_;
-  size_t link_count_ = 0;
-};
+std::shared_ptr<const BaseNodes> MergeNodes(const BaseTree& base, const TourChange& change);
 
 }  // namespace spantree

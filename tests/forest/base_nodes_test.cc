@@ -46,9 +46,9 @@ TEST(BaseNodesTest, ReturnsPackedAndOverflowLinksUnchanged) {
     for (const LinkRecord& link : links) tokens.SetToken(link.child_position, true);
     BaseNodes nodes(std::move(tokens));
     for (const LinkRecord& link : links) {
-      nodes.SetLink(link);
-      nodes.SetSite({SiteId(link.key.id.value), link.child_position});
+      nodes.SetSites(std::array{TreeSite{SiteId(link.key.id.value), link.child_position}});
     }
+    nodes.SetLinks(links);
     nodes.ShrinkToFit();
     for (const LinkRecord& expected : links) {
       const ParentLink link = nodes.GetParentLink(nodes.GetNodeAt(expected.child_position));

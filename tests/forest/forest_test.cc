@@ -71,6 +71,13 @@ class ForestTest : public testing::Test {
     PutLinks(links);
   }
 
+  void RunDueJobs() {
+    while (const std::optional<BackgroundJob> job = forest->StartCompaction()) {
+      job->run();
+      job->finish();
+    }
+  }
+
   std::unique_ptr<Forest> forest = std::make_unique<Forest>();
   GraphModel model;
 };
@@ -213,9 +220,54 @@ TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUse) {
     return epoch_count;
   };
   count_epochs_until_rebuild();
-  const std::shared_ptr<const ForestView> exported_view = forest->GetView();
   const size_t usual_epoch_count = count_epochs_until_rebuild();
+  RunDueJobs();
+  const std::shared_ptr<const ForestView> exported_view = forest->GetView();
+  count_epochs_until_rebuild();
   EXPECT_GT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
+}
+
+TEST_F(ForestTest, AnswersAndAdvancesBetweenTheTwoJobsOfARebuild) {
+  PutPath(4000);
+  RunDueJobs();
+  PutLinks({MakeLink(5000, 3, 20, 1), MakeLink(5001, 100, 9000, 11)});
+  for (uint64_t id = 0; id < 10; ++id) PutLinks({MakeLink(6000 + id, 200 * id + 300, 3999, 2)});
+  std::shared_ptr<const ForestView> old_view = forest->GetView();
+  const std::optional<BackgroundJob> base_job = forest->StartCompaction(/*is_idle=*/true);
+  ASSERT_TRUE(base_job);
+  base_job->run();
+  base_job->finish();
+  EXPECT_FALSE(forest->GetView()->SharesBaseWith(*old_view));
+  EXPECT_EQ(forest->GetView()->GetIndexedTree().path_index, old_view->GetIndexedTree().path_index);
+  EXPECT_FALSE(forest->StartCompaction()) << "old_view still has the retired base";
+  old_view.reset();
+
+  const std::optional<BackgroundJob> index_job = forest->StartCompaction();
+  ASSERT_TRUE(index_job);
+  index_job->run();
+  PutLinks({MakeLink(5002, 4, 21, 2), MakeLink(5003, 9000, 2000, 3)});
+  const auto expect_path_maxima = [&] {
+    EXPECT_EQ(FindPathMax(*forest->GetView(), 3, 20).link->id, LinkId(5000));
+    EXPECT_EQ(FindPathMax(*forest->GetView(), 300, 500).link->id, LinkId(6001));
+    EXPECT_EQ(FindPathMax(*forest->GetView(), 9000, 2000).link->id, LinkId(5003));
+  };
+  expect_path_maxima();
+  index_job->finish();
+  EXPECT_THAT(forest->GetView()->GetIndexedTree().absorbed_layers, IsEmpty());
+  expect_path_maxima();
+}
+
+TEST_F(ForestTest, CountsTheBytesThatOnlyAnOldViewRetains) {
+  constexpr uint64_t kLinkCount = 4000;
+  PutPath(kLinkCount);
+  RunDueJobs();
+  const std::shared_ptr<const ForestView> old_view = forest->GetView();
+  for (uint64_t id = 0; id < 10; ++id) PutLinks({MakeLink(6000 + id, 200 * id, 3999, 2)});
+  EXPECT_EQ(old_view->CountBytesNotIn(*forest->GetView()), 0);
+  EXPECT_GT(forest->GetView()->CountBytesNotIn(*old_view), 10 * sizeof(TreeLink));
+  forest = Forest::Build(model.tree(), Epoch(1), Version(1));
+  EXPECT_THAT(old_view->CountBytesNotIn(*forest->GetView()) / kLinkCount,
+              testing::AllOf(testing::Ge(50), testing::Le(70)));
 }
 
 TEST_F(ForestTest, MergesTheLayersAboveARebuildBeforeOrAfterItFinishes) {
