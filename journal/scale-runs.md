@@ -122,3 +122,8 @@ After those overloads a forest node's peak was 531 bytes per site, 2.5 GiB of it
 The second cluster also ran `repeat_reads.py` for 20 s per kind, beside `metro`. The maximum lags were 258 and 228 without reads, 313 with tolerances,
 and 217 to 259 with details, batches, site lists, both exports, watches and what-if. The tunnel's peaks hide any smaller effect. What-if requests of 100,000
 tree changes took 2.8 to 3.7 s there over HTTP, and one from Python 16 s, which was not traced.
+
+## The full graph on 12 nodes with the range index
+
+**The question.** Three nodes with 5M sites fit on one machine; 400M links in three replicas do not. What are the lag, the shards' CPU,
+the drain rate, the import time and the restart time of the full graph on 12 nodes of 8 cores, and which stage decides the slowest epochs there?
