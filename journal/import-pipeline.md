@@ -130,3 +130,18 @@ The rest was merged later. Three rules of the main line had to be carried into t
 | An empty checkpoint is wrong if the tree has a link of its slot | The loader wrote the checkpoint of a run, and shared its labels, before that check. The new file is not empty, so the next load would have trusted it. | A load from an empty file does neither. It writes its checkpoint once it serves. The test of that case then found a wrong tree: a retry sampled a link of the run, and accepted the file that it had refused. The loader now keeps the first missing link. |
 | A replica without a step for 5 s is stalled | A load was a sequence of small batches. It now has two background jobs, the sort and the index, whose time grows with the slot. | A pending job counts as progress, since it waits for neither a disk nor a peer. |
 | A replica that is too far behind for one reply reads the log | The branch relabelled every serving store that it reloaded | Only `must_reload` relabels; `must_read_log` keeps the labels. |
+
+## The full graph on 12 nodes
+
+At 02b1a6a, on nodes of 8 cores with 24 GiB of free disk, the import took 274 s, and the first write after a restart of all nodes 59 s.
+
+| Finding | Change |
+|---|---|
+| The import took three runs, each with about 25 s of merging, sorting and checkpoints. A log member left 96 bytes per put for checkpoints, as if it had every slot and the forest; it needed 11. | The reserve follows the replicas that the log members have. |
+| After the restart the forest loaded for 28 s. Then 27 slot replicas fetched labels for 30 s: 12 bytes for each of 2.4G link ends, from three nodes. | A node labels its primary first, which is a third of that. |
+
+At first the standbys waited until the primary served. `SlotIsReplacedAlthoughEachPeerHasAnotherStalledSlot` showed that a primary which cannot read the log then
+blocks them for good. They now wait only for its labels.
+
+Two options for the restart were calculated and not built. The replicas of a slot cannot share labels there, since their checkpoints have different versions.
+A table of all sites on each shard node would take a seventh of the bytes on 12 nodes, but 640 MB of memory, and more bytes than the shared labels on 64.

@@ -32,7 +32,6 @@ LogOptions GetLogOptions(NodeContext& context, NodeId node_id) {
   const NodeRoles roles = GetRoles(node);
   LogOptions log = options.log;
   if (roles.shard || roles.forest) {
-    log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
     // The log's cached end must fit into the margin of a full node.
     log.segment_bytes = std::min(log.segment_bytes, GetMaxLogCacheBytes(node.memory_bytes()));
   }
@@ -103,6 +102,7 @@ class LogRole : public Service {
     log_.UpdateMembers(placement->log_members());
     if (std::exchange(placement_, placement) == placement) return;
     log_.SetSubscribers(GetLogClients(*placement, context.options));
+    log_.SetCheckpointBytesPerBulkPut(GetCheckpointBytesPerPut(*placement));
   }
 
   std::shared_ptr<const wire::Placement> placement_;

@@ -175,6 +175,10 @@ void LogService::SetCheckpointReserve(uint64_t byte_count) {
   context_->options.checkpoint_reserve_bytes = byte_count;
 }
 
+void LogService::SetCheckpointBytesPerBulkPut(uint64_t byte_count) {
+  context_->options.checkpoint_bytes_per_bulk_put = byte_count;
+}
+
 void LogService::SetPutLimit(PutLimit limit) { context_->options.put_limit = std::move(limit); }
 
 void LogService::SetPutRefusal(std::optional<Error> refusal) {

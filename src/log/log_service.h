@@ -70,6 +70,7 @@ class LogService {
   void SetSubscribers(std::vector<Address> subscribers);
   // Only checkpoints allow a truncation, so the log must not take their space.
   void SetCheckpointReserve(uint64_t byte_count);
+  void SetCheckpointBytesPerBulkPut(uint64_t byte_count);
 
   // The following have an effect on the serving leader only, and may be lost.
 

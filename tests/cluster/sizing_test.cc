@@ -33,6 +33,21 @@ TEST(SizingTest, FullGraphFitsEightNodesOf32Gibibytes) {
   }
 }
 
+TEST(SizingTest, CheckpointBytesPerPutFollowTheReplicasOfTheFullestLogMember) {
+  wire::Placement placement;
+  for (NodeId node = 0; node < 8; ++node) {
+    wire::ReplicaSet& replicas = *placement.add_slots();
+    for (NodeId offset = 0; offset < 3; ++offset) replicas.add_nodes((node + offset) % 8);
+  }
+  placement.mutable_forest()->add_nodes(7);
+  placement.mutable_log_members()->add_voters(8);
+  EXPECT_EQ(GetCheckpointBytesPerPut(placement), 0);
+  placement.mutable_log_members()->add_voters(0);
+  EXPECT_EQ(GetCheckpointBytesPerPut(placement), 32 * 3 / 8);
+  placement.mutable_log_members()->add_voters(7);
+  EXPECT_EQ(GetCheckpointBytesPerPut(placement), 32 * 3 / 8 + kCheckpointBytesPerSite);
+}
+
 TEST(SizingTest, AnotherLargeNodeNeverReducesTheShardNodes) {
   const auto count_shards = [](size_t node_count) {
     return std::ranges::count(ChooseRoles(node_count, 8), true, &NodeRoles::shard);

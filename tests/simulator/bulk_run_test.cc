@@ -170,6 +170,7 @@ TEST(BulkRunTest, ReplicasOfASlotShareTheirLabelsButDoNotNeedTo) {
                                       SiteId(index % 100), Cost::FromDecimal(index % 7)}));
     }
     scenario.StorePuts(puts);
+    scenario.world().RunFor(1s);  // A replica that has not heard of the run reads the log instead.
     size_t byte_count = 0;
     scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
       const wire::ClusterMessage& message = envelope.message.cluster();

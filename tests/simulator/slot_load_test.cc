@@ -110,6 +110,21 @@ TEST_F(SlotLoadTest, WaitsForASlowLabelSourceIfNoOtherHasTheSplices) {
       20);
 }
 
+TEST_F(SlotLoadTest, StandbyWaitsForTheLabelsOfThePrimary) {
+  Network& network = scenario.world().network();
+  RestartNode([this](const Envelope& envelope) {
+    return is_holding && envelope.message.cluster().has_label_request();
+  });
+  scenario.WaitUntil("a label request is held", [&] { return network.GetHeldMessageCount() > 0; });
+  scenario.world().RunFor(300ms);
+  EXPECT_EQ(load_count, 1);
+  is_holding = false;
+  network.ReleaseHeldMessages();
+  scenario.WaitUntilHealthy();
+  EXPECT_EQ(load_count, kSlotCount);
+  CheckLoadedLinks();
+}
+
 TEST(LaggingShardTest, ServesAlthoughItsRoundTripOutlastsASmallHistory) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
   config.options.history_bytes = 1;

@@ -60,7 +60,7 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
     }
     slot_order_.push_back(slot);
     if (!replicas_.contains(slot)) {
-      replicas_[slot] = std::make_unique<SlotReplica>(*this, load_sources_, slot);
+      replicas_[slot] = std::make_unique<SlotReplica>(*this, load_sources_, load_order_, slot);
     }
   }
   std::ranges::stable_sort(slot_order_, {}, find_index);

@@ -34,6 +34,7 @@ class ShardService : public Member {
   SnapshotOrders& snapshot_orders_;
   CellSelector cells_;
   CellSelector load_sources_;
+  LoadOrder load_order_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
   std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
   PayloadCache payloads_{runtime()};

@@ -1,6 +1,7 @@
 #include "cluster/slot/slot_loader.h"
 
 #include "cluster/codec/tour_codec.h"
+#include "cluster/topology/placement.h"
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
@@ -17,11 +18,12 @@ LinkBlock DecodeLinkBlock(std::string_view bytes) {
 
 }  // namespace
 
-SlotLoader::SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkpointer,
-                       SlotStager& stager, LabelExchange& exchange, Slot slot, Version min_version,
-                       Listener listener)
+SlotLoader::SlotLoader(Member& member, CellSelector& cells, const LoadOrder& order,
+                       Checkpointer& checkpointer, SlotStager& stager, LabelExchange& exchange,
+                       Slot slot, Version min_version, Listener listener)
     : member_(member),
       cells_(cells),
+      order_(order),
       checkpointer_(checkpointer),
       stager_(stager),
       exchange_(exchange),
@@ -63,6 +65,7 @@ void SlotLoader::Restart(std::string_view cause) {
   blocks_.clear();
   labeller_.reset();
   store_.reset();
+  primary_load_.reset();
   label_request_.Clear();
   replayed_version_.reset();
   member_.runtime().Schedule(member_.timeouts().GetLoadRetryDelay(),
@@ -114,6 +117,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
     }
     version_ = stager_.TakePuts(committed_version, blocks_);
   }
+  if (IsPrimary()) primary_load_ = order_.BeginPrimaryLoad();
   const auto parts = std::make_shared<std::vector<Segment>>();
   const auto blocks = std::make_shared<std::vector<LinkBlock>>(std::exchange(blocks_, {}));
   RunComputeJob(
@@ -129,8 +133,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
         *parts = BuildUnlabelledParts(std::move(*blocks));
       },
       [this, parts, committed_version] {
-        if (version_ > base_version_ && version_ == committed_version &&
-            !empty_checkpoint_version_) {
+        if (SharesLabels() && version_ == committed_version) {
           LinkStore links(*parts);
           LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
                   links.GetLinkCount(), slot_.index(), version_);
@@ -138,8 +141,19 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
         }
         labeller_ = std::make_shared<SegmentLabeller>(std::move(*parts),
                                                       member_.options().links_per_checkpoint_block);
-        LabelNextBlock();
+        StartLabelling();
       });
+}
+
+bool SlotLoader::IsPrimary() const {
+  return FindReplica(FindSlotReplicas(member_.placement(), slot_), member_.node()) == 0;
+}
+
+void SlotLoader::StartLabelling() {
+  if (primary_load_ || SharesLabels() || !order_.IsPrimaryLoading()) return LabelNextBlock();
+  checkpointer_.RecordProgress();  // A stall of the primary is reported for that replica.
+  member_.runtime().Schedule(member_.timeouts().retry_delay,
+                             lifetime_.Guard([this] { StartLabelling(); }));
 }
 
 void SlotLoader::LabelNextBlock() {
@@ -150,7 +164,7 @@ void SlotLoader::LabelNextBlock() {
                 const SpliceRun run(reply.committed());
                 for (const auto& splice : run.splices) labeller_->ApplySplice(*splice);
                 labeller_->SetLabels(*block_index, DecodeArray<TourPosition>(reply.labels()));
-                if (version_ > base_version_ && !empty_checkpoint_version_) {
+                if (SharesLabels()) {
                   exchange_.ExchangeLabels(version_, *block_index, reply, *labeller_);
                 }
                 LabelNextBlock();
@@ -159,6 +173,7 @@ void SlotLoader::LabelNextBlock() {
 
 // The store would otherwise build the range indexes during its first epochs.
 void SlotLoader::IndexSegments() {
+  primary_load_.reset();
   const auto parts = std::make_shared<std::vector<Segment>>();
   RunComputeJob(
       [parts, labeller = std::move(labeller_)] {

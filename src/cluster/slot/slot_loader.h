@@ -14,6 +14,7 @@
 #include "cluster/slot/cell_selector.h"
 #include "cluster/slot/label_exchange.h"
 #include "cluster/slot/labelled_store.h"
+#include "cluster/slot/load_order.h"
 #include "cluster/slot/slot_stager.h"
 
 namespace spantree {
@@ -28,8 +29,9 @@ class SlotLoader {
     std::function<void(std::unique_ptr<LabelledStore>)> on_loaded;
   };
 
-  SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkpointer, SlotStager& stager,
-             LabelExchange& exchange, Slot slot, Version min_version, Listener listener);
+  SlotLoader(Member& member, CellSelector& cells, const LoadOrder& order,
+             Checkpointer& checkpointer, SlotStager& stager, LabelExchange& exchange, Slot slot,
+             Version min_version, Listener listener);
 
   // One of these is called. They retry until the store is recent enough for a cell to advance it.
   // The store and its labels are then at `min_version` or later.
@@ -50,6 +52,10 @@ class SlotLoader {
   void ReadBlock(const RecoveryPoint& point);
   // The links at `version_` are those of `blocks_`, or of `snapshot` unless that is null.
   void SortLinks(std::shared_ptr<const LinkSnapshot> snapshot, Version committed_version);
+  bool IsPrimary() const;
+  // After a bulk run the replicas of a slot label the same links.
+  bool SharesLabels() const { return version_ > base_version_ && !empty_checkpoint_version_; }
+  void StartLabelling();
   void LabelNextBlock();
   void IndexSegments();
   // Runs `job` on Lane::kCompute, and then `on_complete`.
@@ -66,6 +72,7 @@ class SlotLoader {
 
   Member& member_;
   CellSelector& cells_;
+  const LoadOrder& order_;
   Checkpointer& checkpointer_;
   SlotStager& stager_;
   LabelExchange& exchange_;
@@ -79,6 +86,8 @@ class SlotLoader {
   Version base_version_;                       // Of the links before the staged puts.
   Version version_;                            // Of the segments.
 
+  // From the sort to the last block of labels, when a load waits only for what standbys need too.
+  LoadOrder::Token primary_load_;
   wire::Message label_request_;  // It keeps the epoch of the last reply.
   LabelHandler label_handler_;
   std::optional<Address> label_source_;  // Of the last reply.

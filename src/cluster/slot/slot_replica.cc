@@ -11,9 +11,11 @@ constexpr Duration kMaxCheckpointDelay = std::chrono::seconds(5);
 
 }  // namespace
 
-SlotReplica::SlotReplica(Member& member, CellSelector& cells, Slot slot)
+SlotReplica::SlotReplica(Member& member, CellSelector& cells, const LoadOrder& load_order,
+                         Slot slot)
     : member_(member),
       cells_(cells),
+      load_order_(load_order),
       slot_(slot),
       checkpointer_(member, GetSlotCheckpointName(slot), slot),
       stager_(member, cells, slot) {
@@ -33,8 +35,8 @@ SlotLoader& SlotReplica::CreateLoader(Version min_version) {
     label_exchange_.DropReceivedLabels();
     loader_.reset();
   };
-  loader_ = std::make_unique<SlotLoader>(member_, cells_, checkpointer_, stager_, label_exchange_,
-                                         slot_, min_version,
+  loader_ = std::make_unique<SlotLoader>(member_, cells_, load_order_, checkpointer_, stager_,
+                                         label_exchange_, slot_, min_version,
                                          SlotLoader::Listener{write_checkpoint, finish_load});
   return *loader_;
 }

@@ -9,7 +9,7 @@ namespace spantree {
 
 class SlotReplica {
  public:
-  SlotReplica(Member& member, CellSelector& cells, Slot slot);
+  SlotReplica(Member& member, CellSelector& cells, const LoadOrder& load_order, Slot slot);
 
   // Does nothing while the replica is loading.
   void AddState(wire::WorkRequest& request) const;
@@ -36,6 +36,7 @@ class SlotReplica {
 
   Member& member_;
   CellSelector& cells_;
+  const LoadOrder& load_order_;
   const Slot slot_;
   Checkpointer checkpointer_;
   Version snapshot_version_;  // Of the last checkpoint that was started.

@@ -1,6 +1,7 @@
 #include "cluster/topology/sizing.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/topology/config.h"
 #include "cluster/topology/placement.h"
@@ -63,6 +64,20 @@ uint64_t GetMaxChunkCacheBytes(const wire::Placement& placement, NodeId node) {
   constexpr uint64_t kMinByteCount = 4 << 20;
   const wire::NodeInfo* info = FindNode(placement, node);
   return info ? std::max(kMinByteCount, GetMaxLogCacheBytes(info->memory_bytes()) / 2) : UINT64_MAX;
+}
+
+uint64_t GetCheckpointBytesPerPut(const wire::Placement& placement) {
+  uint64_t max_bytes = 0;
+  for (const NodeId node : placement.log_members().voters()) {
+    double bytes = 0;
+    VisitReplicaSets(placement, [&](const auto& replicas, ServiceKind service, Slot slot) {
+      if (!FindReplica(replicas, node)) return;
+      bytes += service == ServiceKind::kForest ? kCheckpointBytesPerSite
+                                               : static_cast<double>(sizeof(Link)) / slot.count();
+    });
+    max_bytes = std::max(max_bytes, static_cast<uint64_t>(std::ceil(bytes)));
+  }
+  return max_bytes;
 }
 
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {

@@ -34,6 +34,8 @@ constexpr uint64_t GetEpochReserveBytes(ServiceKind service, uint64_t memory_byt
 uint64_t GetMaxChunkCacheBytes(const wire::Placement& placement, NodeId node);
 // The epoch size for which each node with a replica has the memory.
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement);
+// The most that one put adds to the checkpoints of any log member, on average over the slots.
+uint64_t GetCheckpointBytesPerPut(const wire::Placement& placement);
 
 struct SizingRequest {
   uint64_t site_count = 0;
