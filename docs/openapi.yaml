@@ -133,6 +133,7 @@ paths:
       summary: The total cost and size of the tree
       parameters:
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
         - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
@@ -148,6 +149,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
         - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
@@ -165,6 +167,7 @@ paths:
         - $ref: "#/components/parameters/SiteA"
         - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
         - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
@@ -180,6 +183,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
         - $ref: "#/components/parameters/Consistency"
       requestBody:
         required: true
@@ -192,6 +196,7 @@ paths:
               properties:
                 min_version: {$ref: "#/components/schemas/Count"}
                 consistency: {$ref: "#/components/schemas/Consistency"}
+                at_version: {$ref: "#/components/schemas/Count"}
                 queries:
                   type: array
                   maxItems: 100000
@@ -229,6 +234,7 @@ paths:
         - $ref: "#/components/parameters/SiteA"
         - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
         - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
@@ -371,6 +377,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
         - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
@@ -436,6 +443,68 @@ paths:
           content:
             text/csv:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots:
+    post:
+      operationId: createSnapshot
+      summary: Pin the current tree for reads with at_version
+      parameters:
+        - $ref: "#/components/parameters/Ttl"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SnapshotRequest"}
+            example: {ttl_s: 600}
+      responses:
+        "200":
+          description: The new snapshot, which includes every acknowledged write
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Snapshot"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSnapshots
+      summary: All snapshots, by version
+      responses:
+        "200":
+          description: The snapshots
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Snapshots"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{version}/renew:
+    post:
+      operationId: renewSnapshot
+      summary: Keep a snapshot for at least ttl_s more seconds; without snapshot_id, all at this version
+      parameters:
+        - $ref: "#/components/parameters/SnapshotVersion"
+        - $ref: "#/components/parameters/SnapshotId"
+        - $ref: "#/components/parameters/Ttl"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SnapshotRequest"}
+            example: {ttl_s: 600}
+      responses:
+        "200":
+          description: The renewed snapshot that lasts longest
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Snapshot"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{version}:
+    delete:
+      operationId: releaseSnapshot
+      summary: Release a snapshot; snapshot_id is required if several have this version
+      parameters:
+        - $ref: "#/components/parameters/SnapshotVersion"
+        - $ref: "#/components/parameters/SnapshotId"
+      responses:
+        "200":
+          description: The released snapshot, or none if it had already ended
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Snapshots"}
         default: {$ref: "#/components/responses/Error"}
   /v1/watch:
     get:
@@ -896,6 +965,26 @@ components:
       in: query
       description: Answer at this version or later, with either consistency
       schema: {$ref: "#/components/schemas/Count"}
+    AtVersion:
+      name: at_version
+      in: query
+      description: Answer at exactly the snapshot with this version, or fail with snapshot_expired
+      schema: {$ref: "#/components/schemas/Count"}
+    SnapshotVersion:
+      name: version
+      in: path
+      required: true
+      schema: {$ref: "#/components/schemas/Count"}
+    SnapshotId:
+      name: snapshot_id
+      in: query
+      schema: {$ref: "#/components/schemas/Id"}
+    Ttl:
+      name: ttl_s
+      in: query
+      description: An alternative to the field of the body
+      example: 600
+      schema: {$ref: "#/components/schemas/Ttl"}
   responses:
     Nodes:
       description: The node table, with the request committed
@@ -996,6 +1085,25 @@ components:
         offset: {oneOf: [{$ref: "#/components/schemas/Offset"}, {type: "null"}]}
         updates_after_offset: {$ref: "#/components/schemas/Count"}
         session: {oneOf: [{$ref: "#/components/schemas/Id"}, {type: "null"}]}
+    Ttl: {type: integer, minimum: 1, maximum: 3600, default: 300, description: Seconds}
+    SnapshotRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        ttl_s: {$ref: "#/components/schemas/Ttl"}
+    Snapshot:
+      type: object
+      required: [version, ttl_s, snapshot_id, replica_count]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        ttl_s: {type: integer, description: "The remaining seconds, rounded up"}
+        snapshot_id: {$ref: "#/components/schemas/Id"}
+        replica_count: {type: integer, description: The forest replicas that hold it and have replied}
+    Snapshots:
+      type: object
+      required: [snapshots]
+      properties:
+        snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
     OptionalLink:
       oneOf:
         - $ref: "#/components/schemas/Link"
@@ -1192,5 +1300,5 @@ components:
               enum: [invalid_argument, not_found, too_large, session_expired, sequence_conflict,
                      history_truncated, overloaded, unavailable, disk_full, memory_full,
                      outcome_unknown, unauthenticated, forbidden, cluster_exists, conflict,
-                     internal]
+                     snapshot_expired, internal]
             message: {type: string}

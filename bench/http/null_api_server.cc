@@ -41,19 +41,21 @@ class NullApi : public Api {
     version_ = version_ + request.update_count;
     callback(VersionRange{first, version_});
   }
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version>,
+  void AnswerQueries(std::vector<Query> queries, ReadPoint,
                      Callback<QueryResults> callback) override {
     callback(MakeConstantResults(queries, version_));
   }
-  void AnswerAnalysis(const AnalysisQuery&, std::optional<Version>,
-                      Callback<AnalysisResult> callback) override {
+  void AnswerAnalysis(const AnalysisQuery&, ReadPoint, Callback<AnalysisResult> callback) override {
     callback(unsupported_);
   }
-  void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
+  void StartExport(ReadPoint, Callback<ExportPage> callback) override { callback(unsupported_); }
+  void StartLinkExport(const LinkSelection&, ReadPoint, Callback<ExportPage> callback) override {
     callback(unsupported_);
   }
-  void StartLinkExport(const LinkSelection&, std::optional<Version>,
-                       Callback<ExportPage> callback) override {
+  void StartDiff(Version, ReadPoint, Callback<ExportPage> callback) override {
+    callback(unsupported_);
+  }
+  void CallSnapshots(const SnapshotCall&, Callback<std::vector<SnapshotInfo>> callback) override {
     callback(unsupported_);
   }
   void ContinueExport(ExportCursor, Callback<ExportPage> callback) override {
@@ -79,7 +81,9 @@ void Serve(uint16_t port) {
   boost::asio::thread_pool api_thread(1);
   const HttpServer server(
       {.port = port}, api, [&](Task task) { boost::asio::post(api_thread, std::move(task)); },
-      MakeConstantResults);
+      [](std::span<const Query> queries, ReadPoint point) {
+        return MakeConstantResults(queries, *point.local_version);
+      });
   ::pause();
 }
 

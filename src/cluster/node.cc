@@ -85,9 +85,9 @@ bool Node::StoreEvidence(uint64_t commit_index) const {
 
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }
 
-std::optional<QueryResults> Node::TryAnswerQueries(std::span<const Query> queries,
-                                                   Version min_version, TimePoint now) const {
-  return TryAnswerLocally(*published_view_, queries, min_version, now);
+std::optional<QueryResults> Node::TryAnswerQueries(std::span<const Query> queries, ReadPoint point,
+                                                   TimePoint now) const {
+  return TryAnswerLocally(*published_view_, queries, point, now);
 }
 
 }  // namespace spantree

@@ -35,9 +35,10 @@ class Node {
   // removed node has confirmed its removal to the leader.
   bool StoreEvidence(uint64_t commit_index) const;
 
-  // Thread-safe. Answers at once if this node has a fresh forest replica at `min_version` or
-  // later; otherwise the caller uses Api::AnswerQueries. `now` is on the clock of the runtimes.
-  std::optional<QueryResults> TryAnswerQueries(std::span<const Query> queries, Version min_version,
+  // Thread-safe. Answers at once if this node has a view for `point`, which has a
+  // local_version; otherwise the caller uses Api::AnswerQueries. `now` is on the clock of the
+  // runtimes.
+  std::optional<QueryResults> TryAnswerQueries(std::span<const Query> queries, ReadPoint point,
                                                TimePoint now) const;
 
   const ClusterMap& map() const { return context_.map; }

@@ -12,7 +12,8 @@ namespace {
 using Columns = std::span<const std::string_view>;
 
 constexpr std::array<std::string_view, 2> kUpdatesScalarNames = {"session", "sequence"};
-constexpr std::array<std::string_view, 2> kQueriesScalarNames = {"min_version", "consistency"};
+constexpr std::array<std::string_view, 3> kQueriesScalarNames = {"min_version", "consistency",
+                                                                 "at_version"};
 // After the first, these have the indices of UpdateField.
 constexpr std::array<std::string_view, 4> kQueryFieldNames = {"type", "link_id", "site_a",
                                                               "site_b"};
@@ -88,6 +89,7 @@ QueriesRequest ParseQueriesRequest(std::string_view json, SiteResolver* resolver
       [&](Columns columns) { request.queries.push_back(ParseQuery(columns, resolver)); });
   if (!scalars[0].empty()) request.min_version = Version(ParseUnsigned("min_version", scalars[0]));
   if (!scalars[1].empty()) request.consistency = ParseConsistency(scalars[1]);
+  if (!scalars[2].empty()) request.at_version = Version(ParseUnsigned("at_version", scalars[2]));
   return request;
 }
 

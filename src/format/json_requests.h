@@ -27,6 +27,7 @@ struct QueriesRequest {
   std::optional<Version> min_version;
   std::vector<Query> queries;
   std::optional<Consistency> consistency;
+  std::optional<Version> at_version;
 };
 
 // Both stop after the first row above the per-request limit, which the caller enforces.

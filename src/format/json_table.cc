@@ -50,7 +50,7 @@ class FieldSet {
 
 std::vector<std::string_view> ListTopLevelNames(const JsonTableSchema& schema) {
   std::vector<std::string_view> names(schema.scalar_names.begin(), schema.scalar_names.end());
-  names.push_back(schema.array_name);
+  if (!schema.array_name.empty()) names.push_back(schema.array_name);
   return names;
 }
 
@@ -203,7 +203,7 @@ std::vector<std::string> ParseJsonTable(std::string_view json, const JsonTableSc
     throw InputError(handler.DescribePosition() + error.what());
   }
   const size_t scalar_count = schema.scalar_names.size();
-  if (!handler.top_level().HasField(scalar_count)) {
+  if (!schema.array_name.empty() && !handler.top_level().HasField(scalar_count)) {
     throw InputError(fmt::format("{} is missing", schema.array_name));
   }
   const auto scalars = handler.top_level().values().first(scalar_count);

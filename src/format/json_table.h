@@ -13,7 +13,7 @@ namespace spantree {
 
 struct JsonTableSchema {
   std::span<const std::string_view> scalar_names;
-  std::string_view array_name;
+  std::string_view array_name;  // Empty for an object without rows.
   std::span<const std::string_view> column_names;
   size_t max_row_count = 0;  // Parsing stops after the first row above it.
 };

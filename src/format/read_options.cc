@@ -21,6 +21,7 @@ std::string AppendReadOptions(std::string target, const ReadOptions& options) {
     append_parameter("min_version=");
     target += std::to_string(options.min_version->value);
   }
+  if (options.at_version) append_parameter(fmt::format("at_version={}", *options.at_version));
   return target;
 }
 

@@ -1,4 +1,4 @@
-// The parameters `consistency` and `min_version` of a read.
+// The parameters `consistency`, `min_version` and `at_version` of a read.
 #pragma once
 
 #include <optional>
@@ -18,6 +18,8 @@ struct ReadOptions {
   // Only a constraint: it never weakens `consistency`.
   std::optional<Version> min_version;
   Consistency consistency = Consistency::kLinearizable;
+  // The version of a snapshot, which alone answers. `consistency` then has no effect.
+  std::optional<Version> at_version;
 
   bool operator==(const ReadOptions&) const = default;
 };

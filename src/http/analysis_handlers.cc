@@ -18,11 +18,10 @@ constexpr auto kShortPathGracePeriod = std::chrono::milliseconds(300);
 // Raises max_link_count in steps. Each costs 16 to 60 times as much as the previous one, so it is
 // computed only for a client that is still connected when it gets its permit.
 Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery query,
-                                           std::optional<Version> local_version) {
+                                           ReadPoint point) {
   const auto call_api = [&](uint64_t max_link_count) {
     query.max_link_count = max_link_count;
-    return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query),
-                                              local_version);
+    return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query), point);
   };
   Result<AnalysisResult> result = co_await call_api(kMaxForegroundPathLinkCount);
   while (!result && result.error().code == wire::TOO_LARGE &&

@@ -115,9 +115,9 @@ void CancelExport(ServerContext& context, ExportCursor cursor) {
 // The header and the CSV markers depend on the first links, which the slots may still be scanning
 // for.
 Awaitable<Result<ExportPage>> StartLinkExport(Connection& connection, LinkSelection selection,
-                                              std::optional<Version> local_version) {
-  auto page = co_await connection.CallApi<ExportPage>(&Api::StartLinkExport, std::move(selection),
-                                                      local_version);
+                                              ReadPoint point) {
+  auto page =
+      co_await connection.CallApi<ExportPage>(&Api::StartLinkExport, std::move(selection), point);
   while (page && page->links.empty() && page->next) {
     const ExportCursor cursor = *page->next;
     page = co_await connection.CallApi<ExportPage>(&Api::ContinueExport, cursor);

@@ -34,10 +34,9 @@ HandlerResult HandleDeleteSource(Connection& connection, Request& request);
 // query_handlers.cc
 // Throws InputError.
 ReadOptions ParseReadOptions(const RequestTarget& target);
-// Returns the `local_version` with which a read of the Api satisfies `options` and the version
+// Returns the point with which a read of the Api satisfies `options` and the version
 // floor. It is for reads that are too expensive to repeat.
-Awaitable<Result<std::optional<Version>>> ResolveLocalVersion(Connection& connection,
-                                                              ReadOptions options);
+Awaitable<Result<ReadPoint>> ResolveLocalVersion(Connection& connection, ReadOptions options);
 // Returns the version of the answer to an empty batch of queries.
 Awaitable<Result<Version>> ReadVersion(Connection& connection, ReadOptions options);
 HandlerResult HandleTotal(Connection& connection, Request& request);
@@ -60,6 +59,12 @@ HandlerResult HandleNoOps(Connection& connection, Request& request);
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleGraphExport(Connection& connection, Request& request);
 HandlerResult HandleSiteLinks(Connection& connection, Request& request);
+
+// snapshot_handlers.cc
+HandlerResult HandleCreateSnapshot(Connection& connection, Request& request);
+HandlerResult HandleListSnapshots(Connection& connection, Request& request);
+HandlerResult HandleRenewSnapshot(Connection& connection, Request& request);
+HandlerResult HandleReleaseSnapshot(Connection& connection, Request& request);
 
 // stream_handlers.cc
 HandlerResult HandleWatch(Connection& connection, Request& request);

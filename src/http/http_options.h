@@ -65,7 +65,8 @@ struct HttpServerOptions {
 };
 
 // Node::TryAnswerQueries: thread-safe, and nullopt if the queries have to go through the Api.
+// `point` has a local_version.
 using LocalQueryFunction =
-    std::function<std::optional<QueryResults>(std::span<const Query>, Version min_version)>;
+    std::function<std::optional<QueryResults>(std::span<const Query>, ReadPoint point)>;
 
 }  // namespace spantree

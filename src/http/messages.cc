@@ -29,6 +29,7 @@ unsigned GetHttpStatus(wire::ErrorCode code) {
       return 409;
     case wire::SESSION_EXPIRED:
     case wire::HISTORY_TRUNCATED:
+    case wire::SNAPSHOT_EXPIRED:
       return 410;
     case wire::TOO_LARGE:
       return 413;

@@ -24,6 +24,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"gateway", "memory_limit_bytes", "Memory that the process may use."},
     {"gateway", "free_disk_bytes", "Free space in the data directory."},
     {"gateway", "reserved_disk_bytes", "Free space below which a log member's disk is full."},
+    {"gateway", "snapshot_bytes", "Memory that the snapshots of the tree can retain."},
     {"gateway", "relayed_peers", "Nodes that this node reaches only through another."},
     {"gateway", "recent_peers", "Nodes with which this node exchanged data in the last 30 s."},
     {"log", "term", "Raft term; it increases with each election."},

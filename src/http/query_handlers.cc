@@ -11,14 +11,37 @@ constexpr size_t kMinBulkQueryCount = 1024;
 // A query, its result and the text of that.
 constexpr size_t kBytesPerQuery = sizeof(Query) + sizeof(QueryResult) + 128;
 
+// Throws InputError.
+ReadOptions CheckReadOptions(ReadOptions options) {
+  if (options.at_version && options.min_version > options.at_version) {
+    throw InputError(fmt::format("min_version {} is above at_version {}", *options.min_version,
+                                 *options.at_version));
+  }
+  return options;
+}
+
+// Whether one read of the Api satisfies `options`: it is linearizable, has a lower bound, or reads
+// a snapshot.
+bool IsSingleRead(const ReadOptions& options) {
+  return options.at_version || options.consistency == Consistency::kLocal || !options.min_version;
+}
+
+// The argument of that read.
+ReadPoint GetReadPoint(const ReadOptions& options) {
+  if (options.at_version) return ReadPoint::SelectSnapshot(*options.at_version);
+  if (options.consistency != Consistency::kLocal) return {};
+  return options.min_version.value_or(Version(0));
+}
+
 std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<const Query> queries,
                                              const ReadOptions& options) {
   ServerContext& context = connection.context();
-  if (options.consistency != Consistency::kLocal || !context.try_answer_locally)
-    return std::nullopt;
-  std::optional<QueryResults> results =
-      context.try_answer_locally(queries, options.min_version.value_or(Version(0)));
-  if (!results || results->version < connection.version_floor().GetFloor(results->version))
+  const ReadPoint point = GetReadPoint(options);
+  if (!point.local_version || !context.try_answer_locally) return std::nullopt;
+  std::optional<QueryResults> results = context.try_answer_locally(queries, point);
+  if (!results) return std::nullopt;
+  if (!point.is_snapshot &&
+      results->version < connection.version_floor().GetFloor(results->version))
     return std::nullopt;
   connection.RaiseVersionFloor(results->version);
   context.counters.local_query_count += queries.size();
@@ -28,16 +51,16 @@ std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<c
 // Repeats the read at the version floor if its answer is below that. Only the first read can show
 // that a restore has lost the client's min_version.
 Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, std::vector<Query> queries,
-                                               std::optional<Version> local_version) {
+                                               ReadPoint point) {
   connection.context().counters.forwarded_query_count += queries.size();
-  const auto read = [&](std::optional<Version> version) {
-    return connection.CallApi<QueryResults>(&Api::AnswerQueries, queries, version);
+  const auto read = [&](ReadPoint read_point) {
+    return connection.CallApi<QueryResults>(&Api::AnswerQueries, queries, read_point);
   };
   VersionFloor& floor = connection.version_floor();
-  Result<QueryResults> results = co_await read(local_version);
-  while (results && local_version) {
+  Result<QueryResults> results = co_await read(point);
+  while (results && point.local_version && !point.is_snapshot) {
     const Version floor_version = floor.GetFloor(results->version);
-    if (std::max(*local_version, results->version) >= floor_version) break;
+    if (std::max(*point.local_version, results->version) >= floor_version) break;
     const bool is_binding = floor_version == floor.connection_floor();
     Result<QueryResults> repeated = co_await read(floor_version);
     const bool is_floor_unreadable = !repeated && repeated.error().code != wire::OVERLOADED;
@@ -51,39 +74,30 @@ Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, std::vect
   co_return results;
 }
 
-// Whether one read of the Api satisfies `options`: it is linearizable or has a lower bound.
-bool IsSingleRead(const ReadOptions& options) {
-  return options.consistency == Consistency::kLocal || !options.min_version;
-}
-
-// The argument of that read.
-std::optional<Version> GetLocalVersion(const ReadOptions& options) {
-  if (options.consistency != Consistency::kLocal) return std::nullopt;
-  return options.min_version.value_or(Version(0));
-}
-
-// Whether any answer to a local read with `options` satisfies the version floor.
+// Whether any answer to a local read with `options` satisfies the version floor, which does not
+// apply to a snapshot.
 bool CoversVersionFloor(Connection& connection, const ReadOptions& options) {
-  return GetLocalVersion(options) >= connection.version_floor().GetHighestFloor();
+  return options.at_version ||
+         GetReadPoint(options).local_version >= connection.version_floor().GetHighestFloor();
 }
 
 // Requires IsSingleRead(options).
 Awaitable<Result<Version>> ReadVersionOnce(Connection& connection, ReadOptions options) {
   if (const auto results = TryAnswerLocally(connection, {}, options)) co_return results->version;
-  const auto results = co_await ForwardQueries(connection, {}, GetLocalVersion(options));
+  const auto results = co_await ForwardQueries(connection, {}, GetReadPoint(options));
   if (!results) co_return results.error();
   co_return results->version;
 }
 
 Awaitable<Result<QueryResults>> AnswerThroughApi(Connection& connection, std::vector<Query> queries,
                                                  ReadOptions options) {
-  std::optional<Version> local_version = GetLocalVersion(options);
+  ReadPoint point = GetReadPoint(options);
   if (!IsSingleRead(options)) {
     const Result<Version> version = co_await ReadVersion(connection, options);
     if (!version) co_return version.error();
-    local_version = *version;
+    point = *version;
   }
-  co_return co_await ForwardQueries(connection, std::move(queries), local_version);
+  co_return co_await ForwardQueries(connection, std::move(queries), point);
 }
 
 // The query service has only one lane for batches, so this node's pool answers if it can.
@@ -129,6 +143,7 @@ Result<QueriesRequest> ParseBatch(const Request& request, SiteResolver& resolver
                  fmt::format("the request has more than {} queries", kMaxQueriesPerRequest)};
   }
   batch.min_version = MergeParameter(request.target, "min_version", batch.min_version);
+  batch.at_version = MergeParameter(request.target, "at_version", batch.at_version);
   if (const auto text = request.target.FindParameter("consistency")) {
     const Consistency consistency = ParseConsistency(*text);
     if (batch.consistency.value_or(consistency) != consistency) {
@@ -146,7 +161,8 @@ ReadOptions ParseReadOptions(const RequestTarget& target) {
   if (const auto text = target.FindParameter("consistency")) {
     options.consistency = ParseConsistency(*text);
   }
-  return options;
+  options.at_version = target.FindUnsigned<Version>("at_version");
+  return CheckReadOptions(options);
 }
 
 Awaitable<Result<Version>> ReadVersion(Connection& connection, ReadOptions options) {
@@ -168,14 +184,13 @@ Awaitable<Result<Version>> ReadVersion(Connection& connection, ReadOptions optio
   co_return std::max(*version, *current_version);
 }
 
-Awaitable<Result<std::optional<Version>>> ResolveLocalVersion(Connection& connection,
-                                                              ReadOptions options) {
+Awaitable<Result<ReadPoint>> ResolveLocalVersion(Connection& connection, ReadOptions options) {
   if (options == ReadOptions() || CoversVersionFloor(connection, options)) {
-    co_return GetLocalVersion(options);
+    co_return GetReadPoint(options);
   }
   const Result<Version> version = co_await ReadVersion(connection, options);
   if (!version) co_return version.error();
-  co_return std::optional(*version);
+  co_return ReadPoint(*version);
 }
 
 HandlerResult HandleTotal(Connection& connection, Request& request) {
@@ -203,8 +218,9 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
     co_return MakeErrorResponse(*error);
   }
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
-  const ReadOptions options{batch->min_version,
-                            batch->consistency.value_or(Consistency::kLinearizable)};
+  const ReadOptions options =
+      CheckReadOptions({batch->min_version, batch->consistency.value_or(Consistency::kLinearizable),
+                        batch->at_version});
   const auto results =
       co_await AnswerBatch(connection, std::move(batch->queries), options, is_bulk);
   if (!results) co_return MakeErrorResponse(results.error());

@@ -28,20 +28,27 @@ class JoiningApi : public Joiner, public Api {
   void Write(WriteRequest /*request*/, Callback<VersionRange> callback) override {
     callback(MakeError());
   }
-  void AnswerQueries(std::vector<Query> /*queries*/, std::optional<Version> /*local_version*/,
+  void AnswerQueries(std::vector<Query> /*queries*/, ReadPoint /*point*/,
                      Callback<QueryResults> callback) override {
     callback(MakeError());
   }
-  void AnswerAnalysis(const AnalysisQuery& /*query*/, std::optional<Version> /*local_version*/,
+  void AnswerAnalysis(const AnalysisQuery& /*query*/, ReadPoint /*point*/,
                       Callback<AnalysisResult> callback) override {
     callback(MakeError());
   }
-  void StartExport(std::optional<Version> /*local_version*/,
-                   Callback<ExportPage> callback) override {
+  void StartExport(ReadPoint /*point*/, Callback<ExportPage> callback) override {
     callback(MakeError());
   }
-  void StartLinkExport(const LinkSelection& /*selection*/, std::optional<Version> /*min_version*/,
+  void StartLinkExport(const LinkSelection& /*selection*/, ReadPoint /*point*/,
                        Callback<ExportPage> callback) override {
+    callback(MakeError());
+  }
+  void StartDiff(Version /*from_version*/, ReadPoint /*point*/,
+                 Callback<ExportPage> callback) override {
+    callback(MakeError());
+  }
+  void CallSnapshots(const SnapshotCall& /*call*/,
+                     Callback<std::vector<SnapshotInfo>> callback) override {
     callback(MakeError());
   }
   void ContinueExport(ExportCursor /*cursor*/, Callback<ExportPage> callback) override {

@@ -55,7 +55,7 @@ Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& h
   HttpServer http_server(
       http_options, api_future.get(),
       [&](Task task) { runtime.Post(ServiceKind::kGateway, std::move(task)); },
-      [](std::span<const Query>, Version) { return std::nullopt; });
+      [](std::span<const Query>, ReadPoint) { return std::nullopt; });
   while (future.wait_for(kPollInterval) != std::future_status::ready) on_wait();
   Result<Membership> membership = future.get();
   if (!membership) throw InputError(membership.error().message);

@@ -188,8 +188,8 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
           GetMemberHttpOptions(options, credentials_, membership_, node_.witness(), runtime_),
           WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
-          [this](std::span<const Query> queries, Version min_version) {
-            return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());
+          [this](std::span<const Query> queries, ReadPoint point) {
+            return node_.TryAnswerQueries(queries, point, GetMonotonicTime());
           }) {
   SetComputeThreadCount(options.compute_thread_count > 0 ? options.compute_thread_count
                                                          : GetCoreCount());

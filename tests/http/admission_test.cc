@@ -277,7 +277,7 @@ TEST_F(AdmissionTest, ReadersLeaveConnectionsToWriters) {
 
 TEST_F(AdmissionTest, LargeWriteDoesNotWaitForTheThreadsOfQueries) {
   std::latch query_started(1), write_finished(1);
-  const auto server = api.StartServer({}, [&](std::span<const Query>, Version) {
+  const auto server = api.StartServer({}, [&](std::span<const Query>, ReadPoint) {
     query_started.count_down();
     write_finished.wait();
     return QueryResults();

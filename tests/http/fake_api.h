@@ -93,9 +93,10 @@ class FakeApi : public Api {
     if (!InjectError("Acknowledge", callback)) callback(range);
   }
 
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+  void AnswerQueries(std::vector<Query> queries, ReadPoint point,
                      Callback<QueryResults> callback) override {
     if (InjectError("AnswerQueries", callback)) return;
+    const std::optional<Version> min_version = point.local_version;
     state_.last_min_version = min_version;
     if (min_version && min_version == state_.lost_version)
       return callback(Error{wire::HISTORY_TRUNCATED, "lost"});
@@ -104,20 +105,26 @@ class FakeApi : public Api {
     callback(results);
   }
 
-  void AnswerAnalysis(const AnalysisQuery&, std::optional<Version>,
-                      Callback<AnalysisResult> callback) override {
+  void AnswerAnalysis(const AnalysisQuery&, ReadPoint, Callback<AnalysisResult> callback) override {
     callback(Error{wire::UNAVAILABLE, "FakeApi has no slots"});
   }
 
-  void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
+  void StartExport(ReadPoint, Callback<ExportPage> callback) override {
     ContinueExport({}, std::move(callback));
   }
 
   // It ignores the selection, apart from recording it.
-  void StartLinkExport(const LinkSelection& selection, std::optional<Version>,
+  void StartLinkExport(const LinkSelection& selection, ReadPoint,
                        Callback<ExportPage> callback) override {
     state_.last_selection = selection;
     callback(ExportPage{.version = GetVersion(), .next = ExportCursor()});
+  }
+
+  void StartDiff(Version, ReadPoint, Callback<ExportPage> callback) override {
+    callback(Error{wire::UNAVAILABLE, "FakeApi has no snapshots"});
+  }
+  void CallSnapshots(const SnapshotCall&, Callback<std::vector<SnapshotInfo>> callback) override {
+    callback(Error{wire::UNAVAILABLE, "FakeApi has no snapshots"});
   }
 
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {

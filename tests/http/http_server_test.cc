@@ -120,9 +120,9 @@ TEST_F(HttpServerTest, MapsErrorCodesToStatuses) {
 }
 
 TEST_F(HttpServerTest, AnswersLocallyOnlyWithLocalConsistency) {
-  const auto local_server = api.StartServer({}, [](std::span<const Query>, Version min_version) {
+  const auto local_server = api.StartServer({}, [](std::span<const Query>, ReadPoint point) {
     const QueryResults results{Version(7), {InTreeResult{true}}};
-    return min_version <= results.version ? std::optional(results) : std::nullopt;
+    return point.local_version <= results.version ? std::optional(results) : std::nullopt;
   });
   RawConnection local(*local_server);
   EXPECT_THAT(local.Call("GET /v1/tree/links/1?consistency=local"), HasSubstr(R"("version":7)"));
@@ -136,8 +136,8 @@ TEST_F(HttpServerTest, AnswersLocallyOnlyWithLocalConsistency) {
 
 TEST_F(HttpServerTest, LargeLinearizableBatchTakesOnlyItsVersionFromTheGateway) {
   ASSERT_THAT(Call("POST /v1/updates", kGraph), HasSubstr(R"("version":3)"));
-  const auto local_server = api.StartServer({}, [](std::span<const Query>, Version min_version) {
-    return std::optional(QueryResults{min_version + 10, {}});
+  const auto local_server = api.StartServer({}, [](std::span<const Query>, ReadPoint point) {
+    return std::optional(QueryResults{*point.local_version + 10, {}});
   });
   RawConnection local(*local_server);
   const std::vector<std::string> queries(1024, R"({"type":"total"})");

@@ -20,7 +20,7 @@ class PathApi : public FakeApi {
   explicit PathApi(uint64_t max_immediate_link_count = kMaxShortPathLinkCount)
       : max_immediate_link_count_(max_immediate_link_count) {}
 
-  void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version>,
+  void AnswerAnalysis(const AnalysisQuery& query, ReadPoint,
                       Callback<AnalysisResult> callback) override {
     const auto& path = std::get<PathQuery>(query);
     if (path.site_b.value > path.max_link_count) {

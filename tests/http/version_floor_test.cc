@@ -18,23 +18,23 @@ class LaggingApi : public FakeApi {
  public:
   static constexpr Version kCommittedVersion{1};
 
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+  void AnswerQueries(std::vector<Query> queries, ReadPoint point,
                      Callback<QueryResults> callback) override {
     QueryResults results{.results = std::vector<QueryResult>(queries.size(), TreeSummary())};
-    AnswerRead(std::move(results), min_version, callback);
+    AnswerRead(std::move(results), point.local_version, callback);
   }
-  void AnswerAnalysis(const AnalysisQuery&, std::optional<Version> min_version,
+  void AnswerAnalysis(const AnalysisQuery&, ReadPoint point,
                       Callback<AnalysisResult> callback) override {
     AnalysisResult result{.links = {LinkDetails()}};
-    result.what_if.change.version = min_version.value_or(kCommittedVersion);
-    AnswerRead(std::move(result), min_version, callback);
+    result.what_if.change.version = point.local_version.value_or(kCommittedVersion);
+    AnswerRead(std::move(result), point.local_version, callback);
   }
-  void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {
-    AnswerRead(ExportPage(), min_version, callback);
+  void StartExport(ReadPoint point, Callback<ExportPage> callback) override {
+    AnswerRead(ExportPage(), point.local_version, callback);
   }
-  void StartLinkExport(const LinkSelection&, std::optional<Version> min_version,
+  void StartLinkExport(const LinkSelection&, ReadPoint point,
                        Callback<ExportPage> callback) override {
-    AnswerRead(ExportPage(), min_version, callback);
+    AnswerRead(ExportPage(), point.local_version, callback);
   }
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override {
     const bool has_no_change = from_version >= kCommittedVersion || error_code.load();
@@ -197,9 +197,9 @@ TEST(VersionFloorTest, EveryResponseWithAVisibleVersionRaisesIt) {
 TEST(VersionFloorTest, LocalReplicaRaisesAndObeysIt) {
   LaggingApi api;
   std::atomic<uint64_t> local_version = 3;
-  const auto server = api.StartServer({}, [&](std::span<const Query>, Version min_version) {
+  const auto server = api.StartServer({}, [&](std::span<const Query>, ReadPoint point) {
     const QueryResults results{Version(local_version), {TreeSummary()}};
-    return min_version <= results.version ? std::optional(results) : std::nullopt;
+    return point.local_version <= results.version ? std::optional(results) : std::nullopt;
   });
   RawConnection connection(*server);
   EXPECT_EQ(ReadVersion(connection), "3");
@@ -283,9 +283,9 @@ TEST(ConsistencyTest, BatchOfAnySizeTakesItsOptionsFromTheBody) {
 TEST(VersionFloorTest, NoExportStartsBelowIt) {
   class RecordingApi : public LaggingApi {
    public:
-    void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {
-      export_versions.push_back(*min_version);
-      LaggingApi::StartExport(min_version, std::move(callback));
+    void StartExport(ReadPoint point, Callback<ExportPage> callback) override {
+      export_versions.push_back(*point.local_version);
+      LaggingApi::StartExport(point.local_version, std::move(callback));
     }
 
     std::vector<Version> export_versions;

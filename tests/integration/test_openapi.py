@@ -154,7 +154,14 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
         arguments, variants = {}, [{}]
         for parameter in operation.get("parameters", []):
             name = parameter["name"]
-            if name == "from_version":
+            if (name, parameter["in"]) == ("version", "path"):
+                snapshot = call_route(cluster, ("POST", "/v1/snapshots"), {})[1]
+                arguments |= {field: str(snapshot[field]) for field in ("version", "snapshot_id")}
+            elif name == "at_version":
+                variants += [
+                    {name: call_route(cluster, ("POST", "/v1/snapshots"), {})[1]["version"]}
+                ]
+            elif name == "from_version":
                 arguments[name] = 0  # Otherwise a watch waits for the next update.
             elif parameter.get("description") == "Only for a CSV body":
                 csv_body = operation["requestBody"]["content"]["text/csv"]["example"]

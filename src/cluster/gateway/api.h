@@ -6,9 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "cluster/member/read_point.h"
 #include "cluster/topology/node_status.h"
 #include "graph/analysis.h"
 #include "graph/query.h"
+#include "graph/tree_snapshot.h"
 #include "io/result.h"
 #include "log/log_client.h"
 #include "wire/backup.pb.h"
@@ -30,6 +32,20 @@ struct ExportPage {
   std::optional<ExportCursor> next;  // Absent on the last page.
   // Of the whole export. A link export may start with empty pages that lack it.
   uint64_t link_count = 0;
+  // These replace `links` and `link_count` in the pages of a difference.
+  TreeDiffHeader diff_header;
+  TreeDiffPart diff;
+};
+
+struct SnapshotCall {
+  enum class Action : uint8_t { kCreate, kList, kRenew, kRelease };
+
+  Action action = Action::kList;
+  // To renew or release. Without snapshot_id, kRenew renews all snapshots at `version`, and
+  // kRelease fails with CONFLICT if there are several.
+  Version version;
+  std::optional<uint64_t> snapshot_id;
+  std::chrono::seconds ttl = kDefaultSnapshotTtl;
 };
 
 // The log leader's view of the cluster.
@@ -62,8 +78,7 @@ enum class StatusDetail : uint8_t {
   kUnprobed,  // As kNode, but `is_healthy` rests on the last reports, so no node is probed.
 };
 
-// Every call completes within a few seconds, possibly before it returns. A read without
-// `local_version` is linearizable. With it, any forest replica answers at that version or later.
+// Every call completes within a few seconds, possibly before it returns.
 class Api {
  public:
   virtual ~Api() = default;
@@ -78,16 +93,22 @@ class Api {
   virtual void CreateSession(Callback<SessionId> callback) = 0;
   virtual void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) = 0;
   virtual void Write(WriteRequest request, Callback<VersionRange> callback) = 0;
-  virtual void AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
+  virtual void AnswerQueries(std::vector<Query> queries, ReadPoint point,
                              Callback<QueryResults> callback) = 0;
-  virtual void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
+  virtual void AnswerAnalysis(const AnalysisQuery& query, ReadPoint point,
                               Callback<AnalysisResult> callback) = 0;
 
-  virtual void StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) = 0;
+  virtual void StartExport(ReadPoint point, Callback<ExportPage> callback) = 0;
   // Exports candidate links instead of the tree.
-  virtual void StartLinkExport(const LinkSelection& selection, std::optional<Version> local_version,
+  virtual void StartLinkExport(const LinkSelection& selection, ReadPoint point,
                                Callback<ExportPage> callback) = 0;
+  // Exports the difference from the snapshot at `from_version` to the tree at `point`.
+  virtual void StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) = 0;
   virtual void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) = 0;
+
+  // Returns the snapshots that the call has created, listed, renewed or released, by version.
+  virtual void CallSnapshots(const SnapshotCall& call,
+                             Callback<std::vector<SnapshotInfo>> callback) = 0;
 
   // Returns consecutive epochs, starting with the one that contains version from_version + 1, or an
   // empty list if there is none within about 0.5 s. Fails with HISTORY_TRUNCATED if it is too old.

@@ -4,6 +4,7 @@
 
 #include "cluster/codec/query_codec.h"
 #include "cluster/codec/slot_query.h"
+#include "cluster/gateway/tree_snapshot_client.h"
 #include "cluster/topology/placement.h"
 
 namespace spantree {
@@ -93,22 +94,26 @@ ReplyAction ForestRouter::ReviewReply(const std::shared_ptr<OpenRead>& read, Nod
   if (code == wire::UNAVAILABLE && node != member_.node()) {
     balancer_.PenalizeNode(node, member_.timeouts().GetBusyTimeout());
   }
-  if (code == wire::HISTORY_TRUNCATED && read->reads_history) {
+  if (code == wire::SNAPSHOT_EXPIRED || (code == wire::HISTORY_TRUNCATED && read->reads_history)) {
     read->truncation = reply.error();
     read->truncated_nodes.insert(node);
     if (FindPossibleSource(*read)) return ReplyAction::kRetry;
   }
   // A second round cannot help, or would add to the overload.
-  const bool is_last_round =
-      code == wire::HISTORY_TRUNCATED || (code == wire::OVERLOADED && read->is_costly);
+  const bool is_last_round = code == wire::HISTORY_TRUNCATED || code == wire::SNAPSHOT_EXPIRED ||
+                             (code == wire::OVERLOADED && read->is_costly);
   return is_last_round ? ReplyAction::kFinishRound : ReplyAction::kRetry;
 }
 
-// Each replica has its own history of changes and no-ops. One that has stopped serving will not
-// return with its history, but one that this node cannot reach may have it.
+// Each replica has its own history of changes and no-ops, and its own snapshots. One that has
+// stopped serving will not return with them, but one that this node cannot reach may have them.
 std::optional<NodeId> ForestRouter::FindPossibleSource(const OpenRead& read) const {
+  // A node that has restarted in a partition knows of no serving replica.
+  const bool needs_reply = read.truncation->code == wire::SNAPSHOT_EXPIRED &&
+                           read.truncated_nodes.size() < GetSnapshotReadQuorum(member_.placement());
   for (const NodeId node : ListForests()) {
-    if (member_.IsForestServing(node) && !read.truncated_nodes.contains(node)) return node;
+    if ((needs_reply || member_.IsForestServing(node)) && !read.truncated_nodes.contains(node))
+      return node;
   }
   return std::nullopt;
 }

@@ -32,7 +32,8 @@ class ForestRouter {
   struct OpenRead {
     bool is_costly = false;
     bool reads_history = false;
-    std::optional<Error> truncation;  // The latest, if it reads the history.
+    // The latest reply of a replica that does not retain the history or the snapshot.
+    std::optional<Error> truncation;
     std::set<NodeId> truncated_nodes;
   };
 

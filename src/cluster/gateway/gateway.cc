@@ -81,6 +81,7 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
   AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
   AddMetric(metrics, "memory_limit_bytes", limit_bytes);
+  AddMetric(metrics, "snapshot_bytes", published_view_.GetSnapshotBytes());
   AddMetric(metrics, "relayed_peers", failure_monitor().CountRelayedPeers());
   AddMetric(metrics, "free_disk_bytes", runtime().GetFileSystem().GetFreeBytes());
   AddMetric(metrics, "reserved_disk_bytes",
@@ -152,6 +153,12 @@ void Gateway::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogRe
   if (request.has_find_site_names())
     return site_names_.FindNames(request.find_site_names(), std::move(callback));
   log().CallCatalog(std::move(request), std::move(callback));
+}
+
+void Gateway::CallSnapshots(const SnapshotCall& call,
+                            Callback<std::vector<SnapshotInfo>> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
+  snapshots_.Call(call, std::move(callback));
 }
 
 void Gateway::ExplainErrors(Callback<VersionRange>& callback) const {

@@ -7,6 +7,7 @@
 #include "cluster/gateway/forest_router.h"
 #include "cluster/gateway/read_lease_renewer.h"
 #include "cluster/gateway/site_name_cache.h"
+#include "cluster/gateway/tree_snapshot_client.h"
 #include "cluster/member/published_view.h"
 #include "cluster/topology/map_transfer.h"
 #include "rpc/broadcast.h"
@@ -14,9 +15,9 @@
 
 namespace spantree {
 
-// Answers from this node's own forest replica, if it has a fresh one at `min_version`. Thread-safe.
+// Answers from this node's own forest replica, if it has a view for `point`. Thread-safe.
 std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view,
-                                             std::span<const Query> queries, Version min_version,
+                                             std::span<const Query> queries, ReadPoint point,
                                              TimePoint now);
 
 class Gateway : public Member, public Api {
@@ -31,13 +32,16 @@ class Gateway : public Member, public Api {
   void CreateSession(Callback<SessionId> callback) override;
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override;
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
+  void AnswerQueries(std::vector<Query> queries, ReadPoint point,
                      Callback<QueryResults> callback) override;
-  void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
+  void AnswerAnalysis(const AnalysisQuery& query, ReadPoint point,
                       Callback<AnalysisResult> callback) override;
-  void StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) override;
-  void StartLinkExport(const LinkSelection& selection, std::optional<Version> local_version,
+  void StartExport(ReadPoint point, Callback<ExportPage> callback) override;
+  void StartLinkExport(const LinkSelection& selection, ReadPoint point,
                        Callback<ExportPage> callback) override;
+  void StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) override;
+  void CallSnapshots(const SnapshotCall& call,
+                     Callback<std::vector<SnapshotInfo>> callback) override;
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
   void CallBackup(const wire::BackupRequest& request,
@@ -60,8 +64,7 @@ class Gateway : public Member, public Api {
   // A read is linearizable if its min_version covers all that clients could have observed.
   void ResolveMinVersion(std::optional<Version> local_version, Callback<Version> callback);
   // Answers from this node's view if that is immediate, and otherwise through the router.
-  void ReadForest(wire::ForestRequest request, std::optional<Version> local_version,
-                  Callback<ForestReply> callback);
+  void ReadForest(wire::ForestRequest request, ReadPoint point, Callback<ForestReply> callback);
 
   void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
   // Returns an error until this process has stored its map and loaded its forest and slot replicas.
@@ -76,6 +79,7 @@ class Gateway : public Member, public Api {
   const std::string software_version_;
   std::string unavailability_cause_;
   ForestRouter router_;
+  TreeSnapshotClient snapshots_{*this};
   MembershipAgent membership_;
   MapTransfer map_transfer_;
   TreePosition tree_position_ = layout().tree_position();

@@ -21,6 +21,13 @@ ExportPage DecodeExportPage(const ForestReply& reply) {
   const wire::ExportReply& encoded = reply.message.export_reply();
   ExportPage page{Version(encoded.version()), DecodeArray<Link>(encoded.links())};
   page.link_count = encoded.link_count();
+  if (encoded.has_diff()) {
+    const wire::ExportReply::Diff& diff = encoded.diff();
+    page.diff_header = DecodeStruct<TreeDiffHeader>(diff.header());
+    page.diff = {DecodeArray<Link>(diff.entered()), DecodeArray<Link>(diff.left()),
+                 DecodeArray<Link>(diff.repriced()),
+                 DecodeArray<Link>(diff.repriced_at_old_costs())};
+  }
   if (encoded.has_next())
     page.next = {reply.node, encoded.next().export_id(), encoded.next().offset()};
   return page;
@@ -39,65 +46,67 @@ std::vector<TreeChange> DecodeChanges(const ForestReply& reply) {
 }  // namespace
 
 std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view,
-                                             std::span<const Query> queries, Version min_version,
+                                             std::span<const Query> queries, ReadPoint point,
                                              TimePoint now) {
-  const auto view = published_view.FindReadyView(queries, min_version, now);
+  const auto view = published_view.FindReadyView(queries, point, now);
   return view ? std::optional(view->AnswerQueries(queries)) : std::nullopt;
 }
 
-void Gateway::ReadForest(wire::ForestRequest request, std::optional<Version> local_version,
+void Gateway::ReadForest(wire::ForestRequest request, ReadPoint point,
                          Callback<ForestReply> callback) {
-  ResolveMinVersion(local_version,
-                    [this, request = std::move(request), arrival_time = runtime().GetTime(),
-                     callback = std::move(callback)](const Result<Version>& version) mutable {
-                      if (!version) return callback(version.error());
-                      if (request.has_queries() && request.queries().size() < kMinBulkQueryBytes) {
-                        if (const auto results =
-                                TryAnswerLocally(published_view_, DecodeQueries(request.queries()),
-                                                 *version, runtime().GetTime())) {
-                          ForestReply reply{node()};
-                          *reply.message.mutable_query_reply() = EncodeQueryResults(*results);
-                          return callback(std::move(reply));
-                        }
-                      }
-                      request.set_min_version(version->value);
-                      router_.Read(std::move(request), arrival_time, std::move(callback));
-                    });
+  ResolveMinVersion(
+      point.local_version,
+      [this, point, request = std::move(request), arrival_time = runtime().GetTime(),
+       callback = std::move(callback)](const Result<Version>& version) mutable {
+        if (!version) return callback(version.error());
+        point.local_version = *version;
+        if (request.has_queries() && request.queries().size() < kMinBulkQueryBytes) {
+          if (const auto results = TryAnswerLocally(
+                  published_view_, DecodeQueries(request.queries()), point, runtime().GetTime())) {
+            ForestReply reply{node()};
+            *reply.message.mutable_query_reply() = EncodeQueryResults(*results);
+            return callback(std::move(reply));
+          }
+        }
+        request.set_min_version(version->value);
+        request.set_is_at_snapshot(point.is_snapshot);
+        router_.Read(std::move(request), arrival_time, std::move(callback));
+      });
 }
 
-void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
+void Gateway::AnswerQueries(std::vector<Query> queries, ReadPoint point,
                             Callback<QueryResults> callback) {
   wire::ForestRequest request;
   request.set_queries(EncodeQueries(queries));
-  ReadForest(std::move(request), local_version,
+  ReadForest(std::move(request), point,
              MapResult<ForestReply>(std::move(callback), [](const ForestReply& reply) {
                return DecodeQueryResults(reply.message.query_reply());
              }));
 }
 
-void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
+void Gateway::AnswerAnalysis(const AnalysisQuery& query, ReadPoint point,
                              Callback<AnalysisResult> callback) {
-  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) local_version = no_ops->versions.last;
+  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) point = no_ops->versions.last;
   wire::ForestRequest request;
   *request.mutable_analysis() = EncodeAnalysisQuery(query);
-  ReadForest(std::move(request), local_version,
+  ReadForest(std::move(request), point,
              MapResult<ForestReply>(std::move(callback), [](const ForestReply& reply) {
                return DecodeAnalysisResult(reply.message.analysis_reply());
              }));
 }
 
-void Gateway::StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) {
-  ReadForest(EncodeCursor({}), local_version,
+void Gateway::StartExport(ReadPoint point, Callback<ExportPage> callback) {
+  ReadForest(EncodeCursor({}), point,
              MapResult<ForestReply>(std::move(callback), DecodeExportPage));
 }
 
 // A forest replica only chooses the version. This node's query service reads the links.
-void Gateway::StartLinkExport(const LinkSelection& selection, std::optional<Version> local_version,
+void Gateway::StartLinkExport(const LinkSelection& selection, ReadPoint point,
                               Callback<ExportPage> callback) {
   wire::ForestRequest request;
   wire::LinkSelection& encoded = *request.mutable_link_selection();
   if (selection.sites) encoded.set_sites(EncodeArray(*selection.sites));
-  ReadForest(std::move(request), local_version,
+  ReadForest(std::move(request), point,
              [this, callback = std::move(callback)](const Result<ForestReply>& reply) {
                if (!reply) return callback(reply.error());
                wire::ForestRequest local_request;
@@ -105,6 +114,13 @@ void Gateway::StartLinkExport(const LinkSelection& selection, std::optional<Vers
                router_.ReadAt(node(), std::move(local_request), timeouts().GetExportPageTimeout(),
                               MapResult<ForestReply>(callback, DecodeExportPage));
              });
+}
+
+void Gateway::StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) {
+  wire::ForestRequest request;
+  request.mutable_export_cursor()->set_diff_from_version(from_version.value);
+  ReadForest(std::move(request), point,
+             MapResult<ForestReply>(std::move(callback), DecodeExportPage));
 }
 
 void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) {

@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace spantree {
+namespace {
+
+// The epochs between a read index and the arrival of the request that pins it.
+constexpr size_t kMaxRecordedViewCount = 64;
+
+}  // namespace
+
+Error MakeSnapshotExpiredError(Version version) {
+  return {wire::SNAPSHOT_EXPIRED,
+          fmt::format("no snapshot has version {}: it has expired, was released, was ended for "
+                      "lack of memory or by a restart of all forest replicas, or never existed",
+                      version)};
+}
 
 std::shared_ptr<const ForestView> PublishedView::GetView(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
@@ -10,8 +23,13 @@ std::shared_ptr<const ForestView> PublishedView::GetView(TimePoint now) const {
 }
 
 std::shared_ptr<const ForestView> PublishedView::FindReadyView(std::span<const Query> queries,
-                                                               Version min_version,
+                                                               ReadPoint point,
                                                                TimePoint now) const {
+  const Version min_version = point.local_version.value();
+  if (point.is_snapshot) {
+    const auto snapshot = GetSnapshot(min_version, now);
+    return snapshot ? *snapshot : nullptr;
+  }
   const bool needs_index = std::ranges::any_of(
       queries, [](const Query& query) { return std::holds_alternative<PathMaxQuery>(query); });
   const std::scoped_lock lock(mutex_);
@@ -19,6 +37,24 @@ std::shared_ptr<const ForestView> PublishedView::FindReadyView(std::span<const Q
   const auto& view = needs_index && !replica_.view->IsIndexed() ? indexed_view_ : replica_.view;
   if (!HasLease(view, now) || view->GetVersion() < min_version) return nullptr;
   return replica_.start_bounds->lost_versions.CheckVersion(min_version) ? nullptr : view;
+}
+
+Result<std::shared_ptr<const ForestView>> PublishedView::GetSnapshot(Version version,
+                                                                     TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = snapshots_.entries.find(version);
+  if (entry == snapshots_.entries.end() || entry->second.expiry_time <= now ||
+      snapshots_.reset_count != witness_.reset_count() || witness_.has_successor()) {
+    return MakeSnapshotExpiredError(version);
+  }
+  if (entry->second.view) return entry->second.view;
+  return Error{wire::UNAVAILABLE,
+               fmt::format("the forest replica is copying the snapshot at version {}", version)};
+}
+
+uint64_t PublishedView::GetSnapshotBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return snapshots_.byte_count;
 }
 
 PublishedReplica PublishedView::GetReplica() const {
@@ -34,10 +70,12 @@ bool PublishedView::RequestNotification(Version version) {
 }
 
 bool PublishedView::SetReplica(PublishedReplica replica) {
-  // This and `replica` release the previous views after the lock.
+  // These and `replica` release the previous views after the lock.
   std::shared_ptr<const ForestView> released_view;
+  std::shared_ptr<const ForestView> unrecorded_view;
   const std::scoped_lock lock(mutex_);
   std::swap(replica_, replica);
+  unrecorded_view = RecordView();
   if (!replica_.can_answer_reads || replica_.view->IsIndexed()) {
     released_view = std::exchange(indexed_view_, nullptr);
   } else if (replica.can_answer_reads && replica.view->IsIndexed()) {
@@ -55,6 +93,47 @@ void PublishedView::AddLease(ReadLease lease, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   leases_.push_back(lease);
   std::erase_if(leases_, [now](const ReadLease& stored) { return stored.expiry_time <= now; });
+}
+
+void PublishedView::SetSnapshots(PublishedSnapshots snapshots) {
+  const std::scoped_lock lock(mutex_);
+  std::swap(snapshots_, snapshots);
+}
+
+std::vector<std::shared_ptr<const ForestView>> PublishedView::SetRecordingStart(
+    std::optional<Version> version) {
+  std::vector<std::shared_ptr<const ForestView>> dropped_views;
+  const std::scoped_lock lock(mutex_);
+  is_recording_ = version.has_value();
+  while (!recorded_views_.empty() &&
+         (!version || recorded_views_.front()->GetVersion() < *version)) {
+    dropped_views.push_back(std::move(recorded_views_.front()));
+    recorded_views_.pop_front();
+  }
+  if (auto view = RecordView()) dropped_views.push_back(std::move(view));
+  return dropped_views;
+}
+
+std::shared_ptr<const ForestView> PublishedView::FindRecordedView(Version version) const {
+  const std::scoped_lock lock(mutex_);
+  const auto view = std::ranges::find_if(
+      recorded_views_, [&](const auto& candidate) { return candidate->GetVersion() >= version; });
+  if (view == recorded_views_.end() || IsWithdrawn()) return nullptr;
+  const bool follows_previous_view =
+      view != recorded_views_.begin() && (*std::prev(view))->GetEpoch() + 1 == (*view)->GetEpoch();
+  return (*view)->GetVersion() == version || follows_previous_view ? *view : nullptr;
+}
+
+std::shared_ptr<const ForestView> PublishedView::RecordView() {
+  if (!is_recording_ || !replica_.can_answer_reads || IsWithdrawn()) return nullptr;
+  // A compaction replaces the view of an epoch.
+  if (!recorded_views_.empty() && recorded_views_.back()->GetEpoch() == replica_.view->GetEpoch())
+    return std::exchange(recorded_views_.back(), replica_.view);
+  recorded_views_.push_back(replica_.view);
+  if (recorded_views_.size() <= kMaxRecordedViewCount) return nullptr;
+  std::shared_ptr<const ForestView> oldest_view = std::move(recorded_views_.front());
+  recorded_views_.pop_front();
+  return oldest_view;
 }
 
 bool PublishedView::HasLease(const std::shared_ptr<const ForestView>& view, TimePoint now) const {

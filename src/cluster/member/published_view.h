@@ -1,10 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "cluster/member/read_point.h"
 #include "forest/forest_view.h"
 #include "io/runtime.h"
 #include "log/log_client.h"
@@ -29,6 +32,19 @@ struct PublishedReplica {
   bool can_answer_reads = false;
 };
 
+struct PublishedSnapshots {
+  struct Entry {
+    std::shared_ptr<const ForestView> view;  // Has its path index. Null while it is being copied.
+    TimePoint expiry_time;
+  };
+
+  std::map<Version, Entry> entries;
+  uint64_t byte_count = 0;
+  uint64_t reset_count = 0;  // That of the Witness, under which the views were committed.
+};
+
+Error MakeSnapshotExpiredError(Version version);
+
 // The view from which this node answers reads. The forest service sets it and the gateway supplies
 // its leases, so it expires even while both threads are busy. Thread-safe.
 class PublishedView {
@@ -37,10 +53,13 @@ class PublishedView {
 
   // Returns null unless a view is set and has a lease at `now`.
   std::shared_ptr<const ForestView> GetView(TimePoint now) const;
-  // Returns the newest view at `min_version` or later that has a lease and answers `queries`
-  // without waiting for a path index, or null.
-  std::shared_ptr<const ForestView> FindReadyView(std::span<const Query> queries,
-                                                  Version min_version, TimePoint now) const;
+  // Returns the snapshot of `point`, or the newest view at its local_version or later that has a
+  // lease and answers `queries` without waiting for a path index. Otherwise null.
+  std::shared_ptr<const ForestView> FindReadyView(std::span<const Query> queries, ReadPoint point,
+                                                  TimePoint now) const;
+  // A snapshot needs no lease. Fails with SNAPSHOT_EXPIRED if this node has none at `version`.
+  Result<std::shared_ptr<const ForestView>> GetSnapshot(Version version, TimePoint now) const;
+  uint64_t GetSnapshotBytes() const;
   // Its view may lack a lease.
   PublishedReplica GetReplica() const;
   // Returns false if a view at `version` or later is set. Otherwise SetReplica returns true once
@@ -52,12 +71,23 @@ class PublishedView {
   bool SetReplica(PublishedReplica replica);
   void AddLease(ReadLease lease, TimePoint now);
 
+  // The query service calls the rest.
+  void SetSnapshots(PublishedSnapshots snapshots);
+  // Records the current view and the following ones, from `version` on, or stops for nullopt.
+  // Returns the views that are no longer recorded, whose destruction may take long.
+  std::vector<std::shared_ptr<const ForestView>> SetRecordingStart(std::optional<Version> version);
+  // Returns the view of the first epoch at `version` or later, which is the same on all replicas.
+  // Returns null if it is not recorded, or if an earlier one may have been skipped.
+  std::shared_ptr<const ForestView> FindRecordedView(Version version) const;
+
  private:
   // These require `mutex_`.
   bool IsWithdrawn() const {
     return reset_count_ != witness_.reset_count() || witness_.has_successor();
   }
   bool HasLease(const std::shared_ptr<const ForestView>& view, TimePoint now) const;
+  // Returns a view that it has dropped, or null.
+  std::shared_ptr<const ForestView> RecordView();
 
   const Witness& witness_;
   std::atomic<uint64_t> reset_count_ = 0;
@@ -67,6 +97,9 @@ class PublishedView {
   std::shared_ptr<const ForestView> indexed_view_;
   std::optional<Version> notification_version_;
   std::vector<ReadLease> leases_;
+  PublishedSnapshots snapshots_;
+  bool is_recording_ = false;
+  std::deque<std::shared_ptr<const ForestView>> recorded_views_;  // By epoch.
 };
 
 }  // namespace spantree

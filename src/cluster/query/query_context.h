@@ -17,11 +17,13 @@ struct QueryBudgets {
   explicit QueryBudgets(uint64_t memory_limit_bytes)
       : waiting_request_bytes(memory_limit_bytes / 64),
         export_page_bytes(memory_limit_bytes / 16),
-        snapshot_bytes(memory_limit_bytes / 8) {}
+        snapshot_bytes(memory_limit_bytes / 8),
+        tree_snapshot_bytes(memory_limit_bytes / 4) {}
 
   uint64_t waiting_request_bytes;
   uint64_t export_page_bytes;
-  uint64_t snapshot_bytes;
+  uint64_t snapshot_bytes;  // Of the slots.
+  uint64_t tree_snapshot_bytes;
 };
 
 struct QueryContext {

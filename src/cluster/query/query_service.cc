@@ -21,7 +21,9 @@ void QueryService::HandleMessage(Address sender, wire::Message message) {
 }
 
 void QueryService::HandleGatewayRequest(const Caller& caller, wire::ForestRequest request) {
-  if (request.has_link_export()) {
+  if (request.has_tree_snapshot()) {
+    tree_snapshot_server_.HandleRequest(caller, request.tree_snapshot());
+  } else if (request.has_link_export()) {
     link_export_server_.OpenExport(caller, request.link_export());
   } else if (link_export_server_.HasExport(request.export_cursor().export_id())) {
     link_export_server_.ContinueExport(caller, request.export_cursor());

@@ -10,12 +10,14 @@
 //   kQuery          lookups in snapshots, short paths, and large changes
 //   kSlotTask       searches in snapshots
 //   kExport         the pages of exports
+//   kTreeSnapshot   the copies of tree snapshots
 #pragma once
 
 #include "cluster/query/link_export_server.h"
 #include "cluster/query/read_server.h"
 #include "cluster/query/slot_relay.h"
 #include "cluster/query/slot_server.h"
+#include "cluster/query/tree_snapshot_server.h"
 
 namespace spantree {
 
@@ -25,6 +27,7 @@ class QueryService : public Service {
                SnapshotOrders& snapshot_orders)
       : context_(runtime, node),
         views_(runtime, published_view),
+        tree_snapshot_server_(context_, views_, published_view),
         slot_server_(context_, snapshot_orders) {}
 
   void HandleMessage(Address sender, wire::Message message) override;
@@ -38,6 +41,7 @@ class QueryService : public Service {
   ForestReadServer read_server_{context_, views_, slot_client_};
   LinkExportServer link_export_server_{context_, slot_client_};
   SlotRelay slot_relay_{context_};
+  TreeSnapshotServer tree_snapshot_server_;
   SlotServer slot_server_;
 };
 

@@ -70,7 +70,7 @@ wire::ClusterMessage ReadExportPage(const ForestView& view, uint64_t offset,
 void ForestReadServer::HandleRequest(const Caller& caller, wire::ForestRequest request) {
   if (request.export_cursor().export_id() != 0)
     return ContinueExport(caller, request.export_cursor());
-  if (waiting_bytes_ > context_.budgets.waiting_request_bytes) {
+  if (request.is_at_snapshot() || waiting_bytes_ > context_.budgets.waiting_request_bytes) {
     return AnswerRequest(caller, std::move(request));
   }
   const uint64_t byte_count = 256 + request.ByteSizeLong();
@@ -106,6 +106,11 @@ void ForestReadServer::AnswerRequest(const Caller& caller, wire::ForestRequest r
 }
 
 Result<PublishedReplica> ForestReadServer::CheckReplica(const wire::ForestRequest& request) const {
+  if (request.is_at_snapshot()) {
+    const Result<SharedView> view = GetSnapshot(Version(request.min_version()));
+    if (!view) return view.error();
+    return PublishedReplica{.view = *view};
+  }
   const bool is_watch = request.has_changes_from_version();
   const PublishedReplica replica = views_.published_view().GetReplica();
   if (replica.view) {
@@ -118,11 +123,16 @@ Result<PublishedReplica> ForestReadServer::CheckReplica(const wire::ForestReques
   return views_.GetReplica(Version(is_idle_watch ? 0 : request.min_version()));
 }
 
+Result<ForestReadServer::SharedView> ForestReadServer::GetSnapshot(Version version) const {
+  return views_.published_view().GetSnapshot(version, context_.runtime.GetTime());
+}
+
 void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& view,
                                      wire::ForestRequest request) {
   const size_t byte_count = request.queries().size();
   if (byte_count < kMinBulkQueryBytes) {
     std::vector<Query> queries = DecodeQueries(request.queries());
+    if (request.is_at_snapshot()) return context_.SendAnswer(caller, EncodeAnswers(*view, queries));
     if (const SharedView ready_view = views_.published_view().FindReadyView(
             queries, Version(request.min_version()), context_.runtime.GetTime())) {
       return context_.SendAnswer(caller, EncodeAnswers(*ready_view, queries));

@@ -22,8 +22,10 @@ class ForestReadServer {
   };
 
   void AnswerRequest(const Caller& caller, wire::ForestRequest request);
-  // Returns the replica, or the reason why it cannot answer `request` now.
+  // Returns the replica, or the reason why it cannot answer `request` now. For a read of a
+  // snapshot, which needs neither the slots nor the history, it has only that view.
   Result<PublishedReplica> CheckReplica(const wire::ForestRequest& request) const;
+  Result<SharedView> GetSnapshot(Version version) const;
   void AnswerQueries(const Caller& caller, const SharedView& view, wire::ForestRequest request);
   void AnswerPath(const Caller& caller, const SharedView& view, const PathQuery& query);
   void SendChanges(const Caller& caller, const PublishedReplica& replica, Version from_version);

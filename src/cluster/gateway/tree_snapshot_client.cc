@@ -1,0 +1,190 @@
+#include "cluster/gateway/tree_snapshot_client.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "cluster/codec/query_codec.h"
+#include "cluster/member/published_view.h"
+
+namespace spantree {
+namespace {
+
+using Snapshots = TreeSnapshotClient::Snapshots;
+using Request = wire::TreeSnapshotRequest;
+
+// A replica answers a PIN once it has reached the version and has built the view's path index.
+constexpr Duration kReplicaTimeout = 4 * kMaxReadWait;
+
+// The replies to one request.
+class ReplyCollector {
+ public:
+  ReplyCollector(size_t quorum, Callback<Snapshots> callback)
+      : quorum_(quorum), callback_(std::move(callback)) {}
+
+  void AwaitReply(NodeId node, std::unique_ptr<NodeWatch> watch) {
+    awaited_nodes_[node] = std::move(watch);
+  }
+
+  void AddReply(NodeId node, const Result<wire::Message>& reply) {
+    if (awaited_nodes_.erase(node) == 0) return;
+    if (reply) {
+      ++success_count_;
+      for (const auto& snapshot : reply->cluster().tree_snapshot_reply().snapshots())
+        AddSnapshot(snapshot);
+    } else if (error_.code == wire::UNAVAILABLE) {
+      error_ = reply.error();
+      if (error_.code == wire::TIMEOUT) error_.code = wire::UNAVAILABLE;
+    }
+    if (awaited_nodes_.empty()) std::exchange(callback_, nullptr)(GetResult());
+  }
+
+ private:
+  void AddSnapshot(const wire::TreeSnapshot& encoded) {
+    SnapshotInfo& snapshot = snapshots_[{encoded.version(), encoded.snapshot_id()}];
+    const auto ttl = std::chrono::ceil<std::chrono::seconds>(Duration(encoded.ttl_us()));
+    snapshot = {Version(encoded.version()), encoded.snapshot_id(), std::max(snapshot.ttl, ttl),
+                snapshot.replica_count + 1};
+  }
+
+  Result<Snapshots> GetResult() const {
+    if (success_count_ < quorum_) {
+      return Error{error_.code,
+                   fmt::format("the request needs {} forest replicas, and succeeded on {}: {}",
+                               quorum_, success_count_, error_.message)};
+    }
+    const auto snapshots = snapshots_ | std::views::values;
+    return Snapshots(snapshots.begin(), snapshots.end());
+  }
+
+  const size_t quorum_;
+  Callback<Snapshots> callback_;
+  std::map<NodeId, std::unique_ptr<NodeWatch>> awaited_nodes_;
+  size_t success_count_ = 0;
+  std::map<std::pair<uint64_t, uint64_t>, SnapshotInfo> snapshots_;  // By version and id.
+  Error error_{wire::UNAVAILABLE};  // Any other code is more specific, and is kept.
+};
+
+wire::TreeSnapshot EncodeSnapshot(Version version, uint64_t snapshot_id, Duration ttl) {
+  wire::TreeSnapshot snapshot;
+  snapshot.set_version(version.value);
+  snapshot.set_snapshot_id(snapshot_id);
+  snapshot.set_ttl_us(ttl.count());
+  return snapshot;
+}
+
+Error MakeAmbiguityError(const Snapshots& snapshots) {
+  const auto ids =
+      snapshots | std::views::take(8) | std::views::transform(&SnapshotInfo::snapshot_id);
+  return {wire::CONFLICT,
+          fmt::format("{} snapshots have version {}, and other clients may use them; name one by "
+                      "its snapshot_id, such as {}",
+                      snapshots.size(), snapshots.front().version, fmt::join(ids, " or "))};
+}
+
+}  // namespace
+
+size_t GetSnapshotReadQuorum(const wire::Placement& placement) {
+  return std::clamp(placement.forest().nodes_size() - 1, 1, 2);
+}
+
+size_t TreeSnapshotClient::GetWriteQuorum() const {
+  return std::clamp(member_.placement().forest().nodes_size(), 1, 2);
+}
+
+void TreeSnapshotClient::Call(const SnapshotCall& call, Callback<Snapshots> callback) {
+  switch (call.action) {
+    case SnapshotCall::Action::kCreate:
+      return CreateSnapshot(call.ttl, member_.runtime().GetTime() + kReplicaTimeout,
+                            std::move(callback));
+    case SnapshotCall::Action::kList:
+      return CallReplicas(Request::LIST, {}, GetReadQuorum(), std::move(callback));
+    case SnapshotCall::Action::kRenew:
+      return RenewSnapshots(call, std::move(callback));
+    case SnapshotCall::Action::kRelease:
+      return ReleaseSnapshot(call, std::move(callback));
+  }
+}
+
+void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
+                                        Callback<Snapshots> callback) {
+  const wire::TreeSnapshot snapshot =
+      EncodeSnapshot(Version(0), member_.runtime().GetRandom() | 1, ttl);
+  PinSnapshot(snapshot, [=, this, callback = std::move(callback)](Result<Snapshots> result) {
+    if (result) return callback(std::move(result));
+    // Some replicas may have pinned it, or may still record views for it.
+    CallReplicas(Request::RELEASE, snapshot, 0, [](const Result<Snapshots>&) {});
+    if (result.error().code != wire::UNAVAILABLE || member_.runtime().GetTime() >= deadline)
+      return callback(std::move(result));
+    member_.runtime().Schedule(member_.timeouts().probe_interval,
+                               [=, this] { CreateSnapshot(ttl, deadline, callback); });
+  });
+}
+
+// The read index is taken after the replicas have started to record their views, so none of them
+// has passed it unrecorded.
+void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
+                                     const Callback<Snapshots>& callback) {
+  const auto pin_read_index = [this, snapshot, callback](const Result<LogBounds>& bounds) mutable {
+    if (!bounds) return callback(bounds.error());
+    snapshot.set_version(bounds->observable_version.value);
+    CallReplicas(Request::PIN, snapshot, GetWriteQuorum(), callback);
+  };
+  CallReplicas(Request::PREPARE, snapshot, GetWriteQuorum(),
+               [this, callback, pin_read_index](const Result<Snapshots>& result) {
+                 if (!result) return callback(result.error());
+                 member_.log().ReadBounds(pin_read_index);
+               });
+}
+
+void TreeSnapshotClient::RenewSnapshots(const SnapshotCall& call, Callback<Snapshots> callback) {
+  const auto check_result = [call, callback = std::move(callback)](Result<Snapshots> result) {
+    if (!result || !result->empty()) return callback(std::move(result));
+    Error error = MakeSnapshotExpiredError(call.version);
+    if (call.snapshot_id)
+      error.message = fmt::format("with snapshot_id {}, {}", *call.snapshot_id, error.message);
+    callback(std::move(error));
+  };
+  CallReplicas(Request::RENEW, EncodeSnapshot(call.version, call.snapshot_id.value_or(0), call.ttl),
+               GetReadQuorum(), check_result);
+}
+
+void TreeSnapshotClient::ReleaseSnapshot(const SnapshotCall& call, Callback<Snapshots> callback) {
+  const auto release_match = [this, call, callback = std::move(callback)](Result<Snapshots> list) {
+    if (!list) return callback(std::move(list));
+    std::erase_if(*list, [&](const SnapshotInfo& snapshot) {
+      return snapshot.version != call.version ||
+             snapshot.snapshot_id != call.snapshot_id.value_or(snapshot.snapshot_id);
+    });
+    if (list->empty()) return callback(std::move(list));
+    if (list->size() > 1) return callback(MakeAmbiguityError(*list));
+    CallReplicas(Request::RELEASE, EncodeSnapshot(call.version, list->front().snapshot_id, {}),
+                 GetReadQuorum(), callback);
+  };
+  CallReplicas(Request::LIST, {}, GetReadQuorum(), release_match);
+}
+
+void TreeSnapshotClient::CallReplicas(Request::Action action, const wire::TreeSnapshot& snapshot,
+                                      size_t quorum, Callback<Snapshots> callback) {
+  const auto& nodes = member_.placement().forest().nodes();
+  if (nodes.empty()) return callback(Error{wire::UNAVAILABLE, "no forest replica is assigned"});
+  wire::Message message;
+  Request& request = *message.mutable_cluster()->mutable_forest_request()->mutable_tree_snapshot();
+  request.set_action(action);
+  *request.mutable_snapshot() = snapshot;
+  // Only the calls own it, and each of them completes.
+  const auto collector = std::make_shared<ReplyCollector>(quorum, std::move(callback));
+  for (const NodeId node : nodes) {
+    const auto record_failure = [weak_collector = std::weak_ptr(collector), node] {
+      const Error error{wire::UNAVAILABLE, fmt::format("node {} is unreachable", node)};
+      if (const auto owner = weak_collector.lock()) owner->AddReply(node, error);
+    };
+    collector->AwaitReply(node, std::make_unique<NodeWatch>(member_.failure_monitor(), node,
+                                                            member_.runtime(), record_failure));
+    member_.rpc().Call({node, ServiceKind::kQuery}, message, kReplicaTimeout,
+                       std::bind_front(&ReplyCollector::AddReply, collector, node),
+                       /*max_timeout=*/kReplicaTimeout);
+  }
+}
+
+}  // namespace spantree

@@ -1,0 +1,39 @@
+// The gateway's part in tree snapshots: it sends each call to all forest replicas, and combines
+// their replies. query/tree_snapshot_server.h has the replicas' part.
+#pragma once
+
+#include "cluster/gateway/api.h"
+#include "cluster/member/member.h"
+
+namespace spantree {
+
+// A snapshot exists only if a replica among any this many, of up to three, holds it.
+size_t GetSnapshotReadQuorum(const wire::Placement& placement);
+
+class TreeSnapshotClient {
+ public:
+  using Snapshots = std::vector<SnapshotInfo>;
+
+  explicit TreeSnapshotClient(Member& member) : member_(member) {}
+
+  // As Api::CallSnapshots.
+  void Call(const SnapshotCall& call, Callback<Snapshots> callback);
+
+ private:
+  // Retries until `deadline` while too few replicas can pin one version.
+  void CreateSnapshot(Duration ttl, TimePoint deadline, Callback<Snapshots> callback);
+  void PinSnapshot(wire::TreeSnapshot snapshot, const Callback<Snapshots>& callback);
+  void RenewSnapshots(const SnapshotCall& call, Callback<Snapshots> callback);
+  void ReleaseSnapshot(const SnapshotCall& call, Callback<Snapshots> callback);
+  // Waits until each replica has replied or failed. Succeeds if `quorum` replicas have succeeded,
+  // with the union of their snapshots.
+  void CallReplicas(wire::TreeSnapshotRequest::Action action, const wire::TreeSnapshot& snapshot,
+                    size_t quorum, Callback<Snapshots> callback);
+  size_t GetReadQuorum() const { return GetSnapshotReadQuorum(member_.placement()); }
+  // The replicas that hold a new snapshot, so that it survives the loss of one.
+  size_t GetWriteQuorum() const;
+
+  Member& member_;
+};
+
+}  // namespace spantree

@@ -1,0 +1,41 @@
+// Copies the view of a tree snapshot from another forest replica: it exports the links, and builds
+// their canonical tour on one thread of low priority.
+#pragma once
+
+#include "cluster/query/query_context.h"
+#include "forest/forest_view.h"
+#include "forest/streaming_kruskal.h"
+#include "io/lifetime.h"
+#include "io/memory_account.h"
+
+namespace spantree {
+
+class TreeSnapshotCopy {
+ public:
+  // `callback` may destroy this object, and does not run after its destruction.
+  TreeSnapshotCopy(QueryContext& context, NodeId source, Version version,
+                   Callback<std::shared_ptr<const ForestView>> callback);
+
+  Version version() const { return version_; }
+  // Frees the capacity at the source, before a destruction that precedes the callback.
+  void CancelExport();
+
+ private:
+  void RequestPage();
+  void AddPage(wire::ExportReply page);
+  void BuildView();
+  void Complete(Result<std::shared_ptr<const ForestView>> result);
+  wire::Message MakeRequest() const;
+
+  QueryContext& context_;
+  const NodeId source_;
+  const Version version_;
+  MemoryReservation reservation_{context_.runtime.GetMemoryAccount(), MemoryUse::kSnapshot};
+  Callback<std::shared_ptr<const ForestView>> callback_;
+  wire::ForestRequest::ExportCursor cursor_;  // Of the next page.
+  // Used on the lane only.
+  std::shared_ptr<StreamingKruskal> kruskal_ = std::make_shared<StreamingKruskal>();
+  Lifetime lifetime_;
+};
+
+}  // namespace spantree
