@@ -91,6 +91,8 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
                "Forest replicas beyond one per this many shard nodes, and 3, only serve reads");
   AddCountFlag(group, "--cuts-per-merge-member", cluster.cuts_per_merge_member,
                "Slots merge their certificates in sets of one member per this many cuts");
+  AddCountFlag(group, "--min-merge-saving", cluster.min_merge_saving_links,
+               "Slots merge their certificates if that saves their cell this many links");
   AddSizeFlag(group, "--min-broadcast-saving", cluster.min_broadcast_saving_bytes,
               "A cell broadcasts a payload to its shards if that saves it from sending this much");
   AddCountFlag(group, "--min-bulk-batch-updates", cluster.min_bulk_batch_updates,

@@ -23,6 +23,7 @@ CLUSTER_FLAGS = (
     "--http-threads=2",
     "--min-broadcast-saving=1KiB",
     "--cuts-per-merge-member=100",
+    "--min-merge-saving=1",
     "--min-bulk-batch-updates=50000",
     "--checkpoint-interval=2",
     "--segment-size=1MiB",

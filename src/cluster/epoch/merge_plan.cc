@@ -27,4 +27,13 @@ const wire::MergeMembers* MergePlan::FindMembers(Slot slot, NodeId node) const {
   return nullptr;
 }
 
+// A slot has up to one link per cut, and a merge leaves up to 1.5.
+uint64_t MergePlan::EstimateSavedLinks(uint64_t cut_count) const {
+  uint64_t link_count = 0;
+  for (const wire::MergeMembers& members : merges_) {
+    link_count += cut_count * members.slots_size() - cut_count * 3 / 2;
+  }
+  return link_count;
+}
+
 }  // namespace spantree

@@ -128,6 +128,9 @@ void WorkDispatcher::StartAttempt() {
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
   const uint64_t cut_count = state_.forwarder->attempt()->cuts.links.size();
   merge_plan_ = {primaries, cut_count / context_.options.cuts_per_merge_member};
+  if (merge_plan_.EstimateSavedLinks(cut_count) < context_.options.min_merge_saving_links) {
+    merge_plan_ = {};
+  }
   dispatch_times_.clear();
   have_primaries_finished_ = false;
 }

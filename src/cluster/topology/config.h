@@ -26,6 +26,8 @@ struct ClusterOptions {
   uint64_t shards_per_cell = 11;
   // Slots merge their certificates in sets with one member per this many cuts of the epoch.
   uint64_t cuts_per_merge_member = 1000;
+  // They do so only if that saves their cell from receiving about this many links.
+  uint64_t min_merge_saving_links = 100'000;
   // A cell broadcasts a payload to its shards if that saves it from sending this much.
   uint64_t min_broadcast_saving_bytes = 2 << 20;
   // The fan-out of the log in the routing tree (cluster/topology/cell_layout.h).
