@@ -2,12 +2,15 @@
 
 #include <malloc.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <mutex>
 #include <utility>
 #include <vector>
 
 #include "graph/parallel_for.h"
+#include "graph/resident_memory.h"
 
 namespace spantree {
 namespace {
@@ -15,6 +18,7 @@ namespace {
 constexpr int kTrimThresholdBytes = 256 << 20;
 // Only freeing a chunk of 64 KiB or more makes glibc consider trimming its arena.
 constexpr size_t kTrimmingChunkBytes = 96 << 10;
+constexpr size_t kArrayBytesPerUntrimmedByte = 32;
 
 struct ArenaRegistry {
   std::mutex mutex;
@@ -60,6 +64,21 @@ void TrimMallocArenas() {
   }
   mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
   malloc_trim(0);
+}
+
+void TrimMallocIfWorthwhile(size_t array_bytes) {
+  const auto measure_unallocated_bytes = [array_bytes] {
+    const struct mallinfo2 heap = mallinfo2();
+    return static_cast<int64_t>(GetResidentBytes() - array_bytes - heap.uordblks - heap.hblkhd);
+  };
+  // What the last trim has left: code, stacks, and free chunks that share pages with used ones.
+  static std::atomic<int64_t> untrimmable_bytes = 0;
+  if (std::cmp_less_equal(measure_unallocated_bytes() - untrimmable_bytes,
+                          array_bytes / kArrayBytesPerUntrimmedByte)) {
+    return;
+  }
+  malloc_trim(0);
+  untrimmable_bytes = std::max<int64_t>(measure_unallocated_bytes(), 0);
 }
 
 }  // namespace spantree

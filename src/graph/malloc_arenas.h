@@ -1,6 +1,8 @@
 // Makes glibc's malloc retain free memory, and releases that on request. Thread-safe.
 #pragma once
 
+#include <cstddef>
+
 namespace spantree {
 
 // Call it before any thread starts.
@@ -9,5 +11,8 @@ void ConfigureMalloc();
 void RegisterMallocArena();
 // Returns the free pages of all registered arenas to the kernel.
 void TrimMallocArenas();
+// Returns most free pages to the kernel if they exceed a small share of `array_bytes`, the resident
+// large arrays. A trim blocks the allocations of other threads for tens of milliseconds.
+void TrimMallocIfWorthwhile(size_t array_bytes);
 
 }  // namespace spantree

@@ -11,13 +11,6 @@
 
 namespace spantree {
 
-uint64_t GetResidentBytes() {
-  uint64_t virtual_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
 uint64_t GetPeakResidentBytes() {
   std::ifstream status("/proc/self/status");
   std::string word;

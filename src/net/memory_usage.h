@@ -2,9 +2,10 @@
 
 #include <cstdint>
 
+#include "graph/resident_memory.h"
+
 namespace spantree {
 
-uint64_t GetResidentBytes();
 // Unlike ru_maxrss, it excludes the memory of the process that has started this program.
 uint64_t GetPeakResidentBytes();
 

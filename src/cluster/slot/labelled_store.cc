@@ -2,6 +2,7 @@
 
 #include "cluster/codec/tour_codec.h"
 #include "graph/array_codec.h"
+#include "graph/malloc_arenas.h"
 #include "shard/segment.h"
 
 namespace spantree {
@@ -20,7 +21,14 @@ LabelledStore::LabelledStore(Runtime& runtime, std::vector<Segment> parts, Versi
       no_ops_(std::make_shared<NoOpLog>(base_version)),
       version_(version),
       label_epoch_(label_epoch),
-      tour_hash_(tour_hash) {}
+      tour_hash_(tour_hash) {
+  // The memory that the load has freed would otherwise be released by the first job, under load.
+  if (links_.GetLinkCount() * sizeof(Link) >= kHugePageBytes) {
+    runtime_.RunInBackground(
+        Lane::kCompute,
+        [] { TrimMallocIfWorthwhile(GetMappedArrayBytes() + GetRetainedArrayBytes()); }, [] {});
+  }
+}
 
 void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> updates,
                             std::string_view encoded_labels, Version version) {
