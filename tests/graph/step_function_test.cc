@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "graph/check.h"
 #include "graph/random_splice.h"
 
@@ -25,7 +27,7 @@ TEST(StepFunctionTest, RejectsStepsThatDoNotStartAtZero) {
   EXPECT_THROW(StepFunction(std::vector<Step>{{1, 0}}), InvariantViolation);
 }
 
-TEST(StepFunctionTest, FindsFirstAndLastArgumentOfEveryStep) {
+TEST(StepFunctionTest, FindsFirstMiddleAndLastArgumentOfEveryStep) {
   std::mt19937_64 random(1);
   for (const uint32_t last_start : {2U, 100U, 1U << 20, UINT32_MAX}) {
     for (const size_t step_count : {0, 3, 50, 5000}) {
@@ -38,6 +40,8 @@ TEST(StepFunctionTest, FindsFirstAndLastArgumentOfEveryStep) {
         ASSERT_EQ(function.FindStep(steps[index].start), index);
         ASSERT_EQ(function.GetValue(steps[index].start - 1),
                   (index == 0 ? steps.size() : index) - 1);
+        const uint32_t middle = std::midpoint(steps[index].start, GetLastArgument(steps, index));
+        ASSERT_EQ(function.FindStep(middle), index);
       }
     }
   }
