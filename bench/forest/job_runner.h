@@ -13,7 +13,6 @@ namespace spantree {
 class JobRunner {
  public:
   bool has_running_jobs() const { return !jobs_.empty(); }
-  size_t rebuild_count() const { return rebuild_count_; }
 
   // Installs the results of finished jobs, and starts a job if one is due.
   void PollJobs(Forest& forest, std::map<std::string, Timer>& timers) {
@@ -25,7 +24,6 @@ class JobRunner {
       timers["job finish"].MeasureMilliseconds(job.finish, CLOCK_MONOTONIC);
       const bool is_rebuild = was_rebuilding && !forest.IsRebuilding();
       timers[is_rebuild ? "rebuild" : "layer merge"].AddSample(job.duration_ms.get());
-      rebuild_count_ += static_cast<size_t>(is_rebuild);
       return true;
     });
     std::optional<BackgroundJob> job = forest.StartCompaction();
@@ -44,7 +42,6 @@ class JobRunner {
   };
 
   std::vector<RunningJob> jobs_;
-  size_t rebuild_count_ = 0;
 };
 
 }  // namespace spantree

@@ -1,10 +1,11 @@
-// Times epochs while another thread compacts a large forest, as in a node.
+// Times epochs of tree hits on a large forest while other threads compact it, as in a node.
 #include <CLI/CLI.hpp>
 #include <map>
 #include <random>
 
 #include "forest/epoch.h"
 #include "forest/forest.h"
+#include "forest/link_ends.h"
 #include "graph/malloc_arenas.h"
 #include "graph/parallel_for.h"
 #include "job_runner.h"
@@ -12,17 +13,26 @@
 namespace spantree {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr uint32_t kMaxLinkSpan = 1000;
+constexpr int64_t kMaxCost = 1'000'000;
 
 struct Options {
   uint32_t site_count = 40'000'000;
-  size_t swaps_per_epoch = 200;
-  int64_t pause_ms = 20;
+  size_t epoch_size = 1000;
+  double updates_per_second = 50'000;
   size_t thread_count = 4;
-  size_t rebuild_count = 3;
+  int64_t duration_s = 60;
 };
+
+// Mostly near the site, and sometimes far from it. Every link leads to a lower site.
+uint32_t DrawParent(uint32_t site, std::mt19937_64& random) {
+  const uint32_t max_span = random() % 16 == 0 ? kMaxLinkSpan : 16;
+  return site - 1 - random() % std::min(site, max_span);
+}
+
+Cost DrawCost(int64_t min_cost, int64_t max_cost, std::mt19937_64& random) {
+  return Cost::FromDecimal(std::uniform_int_distribution(min_cost, max_cost)(random));
+}
 
 std::unique_ptr<Forest> BuildRandomForest(uint32_t site_count, std::mt19937_64& random) {
   IndexedForest tree;
@@ -30,42 +40,84 @@ std::unique_ptr<Forest> BuildRandomForest(uint32_t site_count, std::mt19937_64& 
   tree.site_ids.assign(site_count, 0);
   for (uint32_t site = 1; site < site_count; ++site) {
     tree.site_ids[site] = site;
-    const auto parent = static_cast<uint32_t>(site - 1 - random() % std::min(site, kMaxLinkSpan));
-    tree.links.push_back(
-        {.key = {Cost::FromDecimal(site), LinkId(random())}, .site_a = site, .site_b = parent});
+    tree.links.push_back({.key = {DrawCost(0, kMaxCost, random), LinkId(MixBits(site))},
+                          .site_a = site,
+                          .site_b = DrawParent(site, random)});
   }
   return Forest::BuildFromIndexes(std::move(tree), {}, {});
 }
 
-// Each put is lighter than the initial links near its sites.
-void RunEpoch(const Options& options, std::mt19937_64& random, Forest& forest) {
-  std::vector<Link> links(options.swaps_per_epoch);
-  for (Link& link : links) {
-    const uint64_t site = random() % (options.site_count - kMaxLinkSpan);
-    link = {LinkId(random()), SiteId(site), SiteId(site + random() % kMaxLinkSpan),
-            Cost::FromDecimal(static_cast<int64_t>(site))};
+// Half of the updates delete an initial link, which gets a heavy replacement. The others put a
+// light link.
+struct EpochInput {
+  std::vector<Update> updates;
+  std::vector<Link> certificate;
+  std::vector<Link> changed_links;
+};
+
+EpochInput DrawEpoch(const Options& options, std::mt19937_64& random) {
+  EpochInput epoch;
+  for (size_t index = 0; index < options.epoch_size; ++index) {
+    const uint32_t site = 1 + random() % (options.site_count - 1);
+    Link link = {LinkId(random()), SiteId(site), SiteId(DrawParent(site, random)), {}};
+    if (index % 2 == 0) {
+      link.cost = DrawCost(kMaxCost, 2 * kMaxCost, random);
+      epoch.updates.push_back(Update::MakeDelete(LinkId(MixBits(site))));
+      epoch.certificate.push_back(link);
+    } else {
+      link.cost = DrawCost(0, kMaxCost / 2, random);
+      epoch.updates.push_back(Update::MakePut(link));
+      epoch.changed_links.push_back(link);
+    }
   }
-  const EpochCuts cuts = FindCuts(*forest.GetView(), {});
-  Candidates candidates;
-  ClassifyLinks(*forest.GetView(), cuts, links, candidates);
-  const std::string delta = PlanDelta(*forest.GetView(), cuts, std::move(candidates));
-  forest.ApplyDelta(delta, Version());
+  return epoch;
 }
 
-// Epochs are paced only while a job runs.
+void RunEpoch(const EpochInput& epoch, Forest& forest, JobRunner& jobs,
+              std::map<std::string, Timer>& timers) {
+  double epoch_ms = 0;
+  const auto measure_stage = [&](const std::string& name, const auto& function) {
+    epoch_ms += timers[name].MeasureMilliseconds(function, CLOCK_MONOTONIC);
+  };
+  EpochCuts cuts;
+  measure_stage("FindCuts", [&] { cuts = FindCuts(*forest.GetView(), epoch.updates); });
+  measure_stage("BuildIndex", [&] { forest.GetView()->GetIndexedTree(); });
+  jobs.PollJobs(forest, timers);
+  Candidates candidates = {.crossing =
+                               LabelLinks(forest.GetView()->GetIndexedTree(), epoch.certificate)};
+  // A site has no position after it has lost all its links.
+  std::erase_if(candidates.crossing, [](const LabelledLink& link) {
+    return std::ranges::min(link.positions) == TourPosition();
+  });
+  measure_stage("ClassifyLinks",
+                [&] { ClassifyLinks(*forest.GetView(), cuts, epoch.changed_links, candidates); });
+  std::string delta;
+  measure_stage("PlanDelta",
+                [&] { delta = PlanDelta(*forest.GetView(), cuts, std::move(candidates)); });
+  measure_stage("ApplyDelta", [&] { forest.ApplyDelta(delta, Version()); });
+  timers["whole epoch"].AddSample(epoch_ms);
+}
+
 void RunBenchmark(const Options& options) {
+  using Clock = std::chrono::steady_clock;
   std::mt19937_64 random(options.site_count);
   const std::unique_ptr<Forest> forest = BuildRandomForest(options.site_count, random);
+  const std::chrono::duration<double> period(options.epoch_size / options.updates_per_second);
   std::map<std::string, Timer> timers;
   JobRunner jobs;
-  while (jobs.rebuild_count() < options.rebuild_count) {
-    timers[forest->IsRebuilding() ? "during rebuild" : "other epochs"].MeasureMilliseconds(
-        [&] { RunEpoch(options, random, *forest); }, CLOCK_MONOTONIC);
-    jobs.PollJobs(*forest, timers);
-    if (jobs.has_running_jobs()) std::this_thread::sleep_for(milliseconds(options.pause_ms));
+  const std::clock_t start_cpu_time = std::clock();
+  uint64_t update_count = 0;
+  for (const auto end_time = Clock::now() + std::chrono::seconds(options.duration_s);
+       Clock::now() < end_time; update_count += options.epoch_size) {
+    const auto start_time = Clock::now();
+    RunEpoch(DrawEpoch(options, random), *forest, jobs, timers);
+    std::this_thread::sleep_until(start_time + period);
   }
   for (auto& [name, timer] : timers) timer.PrintRow(name);
-  fmt::print("peak_bytes_per_site={:.0f}\n", ReadMemoryBytes("VmHWM") / options.site_count);
+  fmt::print("updates_per_second={} cpu_s={:.1f} peak_bytes_per_site={:.0f}\n",
+             update_count / options.duration_s,
+             static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC,
+             ReadMemoryBytes("VmHWM") / options.site_count);
 }
 
 }  // namespace
@@ -73,13 +125,14 @@ void RunBenchmark(const Options& options) {
 
 int main(int argc, char** argv) {
   spantree::Options options;
-  CLI::App app("Times epochs while another thread compacts the forest");
+  CLI::App app("Times epochs of tree hits while other threads compact the forest");
   app.option_defaults()->always_capture_default();
   app.add_option("--sites", options.site_count)->check(CLI::Range(10'000, 500'000'000));
-  app.add_option("--swaps", options.swaps_per_epoch, "Per epoch")->check(CLI::PositiveNumber);
-  app.add_option("--pause-ms", options.pause_ms, "Between epochs, while a job runs");
-  app.add_option("--threads", options.thread_count);
-  app.add_option("--rebuilds", options.rebuild_count);
+  app.add_option("--epoch-size", options.epoch_size)->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.updates_per_second, "The most updates per second")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--duration", options.duration_s, "In seconds")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   spantree::ConfigureMalloc();
   spantree::SetComputeThreadCount(options.thread_count);
