@@ -11,23 +11,22 @@
 namespace spantree {
 namespace {
 
-constexpr uint64_t kPutsPerRecord = 30'000;
-
 double MeasureSeconds(const std::function<void()>& function) {
   return Timer().MeasureMilliseconds(function, CLOCK_MONOTONIC) / 1e3;
 }
 
 void RunBenchmark(const workload::SyntheticGraph& graph, uint64_t batch_size) {
   StreamingKruskal kruskal;
+  const uint64_t step_size = StreamingKruskal::GetStepSize();
   double add_s = 0;
   double merge_s = 0;
   for (uint64_t row = 0; row < graph.link_count();) {
-    std::vector<Link> links(std::min(kPutsPerRecord, graph.link_count() - row));
+    std::vector<Link> links(std::min(step_size, graph.link_count() - row));
     RunRangesInParallel(links.size(), 1024, [&](size_t begin, size_t end) {
       for (size_t index = begin; index < end; ++index) links[index] = graph.GetRow(row + index);
     });
     row += links.size();
-    kruskal.ReserveBatch(batch_size + kPutsPerRecord);
+    kruskal.ReserveBatch(batch_size + step_size);
     add_s += MeasureSeconds([&] { kruskal.AddLinks(links); });
     if (kruskal.batch_size() < batch_size && row < graph.link_count()) continue;
     merge_s +=

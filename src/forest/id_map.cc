@@ -1,13 +1,21 @@
 #include "forest/id_map.h"
 
 namespace spantree {
+namespace {
+
+// In ids per bucket: 21 to 28 bytes per id.
+constexpr double kMaxMeanLoad = 3;
+constexpr double kMeanLoadAfterGrowth = 2.3;
+
+}  // namespace
 
 // Home buckets keep their order, so a range of the old buckets fills a range of the new ones. The
 // few entries that leave their range are inserted afterwards.
 void IdMap::Reserve(size_t id_count) {
   if (id_count <= buckets_.size() * kMaxMeanLoad) return;
+  const auto bucket_count = static_cast<size_t>(id_count / kMeanLoadAfterGrowth) + 1;
   const UninitializedVector<Bucket> old_buckets =
-      std::exchange(buckets_, GenerateValues(id_count / 2 + 1, [](size_t) { return Bucket(); }));
+      std::exchange(buckets_, GenerateValues(bucket_count, [](size_t) { return Bucket(); }));
   const auto move_entries = [&](size_t old_begin, size_t old_end) {
     const size_t begin = old_begin * buckets_.size() / old_buckets.size();
     const size_t end = old_end * buckets_.size() / old_buckets.size();

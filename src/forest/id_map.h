@@ -49,7 +49,6 @@ class IdMap {
 
  private:
   static constexpr uint32_t kBucketSize = 5;
-  static constexpr size_t kMaxMeanLoad = 3;
 
   struct alignas(64) Bucket {
     std::array<uint64_t, kBucketSize> ids{};

@@ -46,7 +46,7 @@ struct SortedLists {
 };
 
 struct Candidate {
-  IndexedLink link;
+  const IndexedLink* link;
   int32_t root_a = 0;
   int32_t root_b = 0;
 };
@@ -69,7 +69,7 @@ struct alignas(64) FilterTask {
       }
       components.FindRoots(std::span(roots).first(2 * size));
       for (size_t index = 0; index < size; ++index) {
-        *next = {*batch[index], roots[2 * index], roots[2 * index + 1]};
+        *next = {batch[index], roots[2 * index], roots[2 * index + 1]};
         next += roots[2 * index] != roots[2 * index + 1] ? 1 : 0;
       }
     }
@@ -77,28 +77,45 @@ struct alignas(64) FilterTask {
   }
 };
 
+// Whether each link of two lists is in the forest.
+class Selection {
+ public:
+  explicit Selection(const SortedLists& links) : links_(links), flags_(links.size()) {}
+
+  void SetFlag(const IndexedLink* link, bool is_selected) {
+    const auto get_index = [link](std::span<const IndexedLink> list) {
+      return (reinterpret_cast<uintptr_t>(link) - reinterpret_cast<uintptr_t>(list.data())) /
+             sizeof(IndexedLink);
+    };
+    const size_t old_count = links_.old_links.size();
+    const std::array indexes = {old_count + get_index(links_.new_links),
+                                get_index(links_.old_links)};
+    flags_[indexes[indexes[1] < old_count ? 1 : 0]] = is_selected ? 1 : 0;
+  }
+  std::span<const uint8_t> old_flags() const { return {flags_.data(), links_.old_links.size()}; }
+  std::span<const uint8_t> new_flags() const {
+    return {flags_.data() + links_.old_links.size(), links_.new_links.size()};
+  }
+
+ private:
+  SortedLists links_;
+  LargeArray<uint8_t> flags_;
+};
+
 void UniteCandidates(std::span<const Candidate> candidates, BatchUnionFind& components,
-                     IndexedLinks& forest) {
-  forest.resize(forest.size() + candidates.size());
-  IndexedLink* next = forest.data() + forest.size() - candidates.size();
+                     Selection& selection) {
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& later = candidates[std::min(index + kPrefetchDistance, candidates.size() - 1)];
     components.Prefetch(later.root_a);
     components.Prefetch(later.root_b);
     const auto& [link, root_a, root_b] = candidates[index];
-    if (components.Unite(root_a, root_b)) *next++ = link;
+    selection.SetFlag(link, components.Unite(root_a, root_b));
   }
-  forest.resize(next - forest.data());
 }
 
-}  // namespace
-
-IndexedLinks SelectForestLinks(std::span<const IndexedLink> old_links,
-                               std::span<const IndexedLink> new_links, size_t site_count) {
-  SortedLists links{old_links, new_links};
+Selection SelectLinks(SortedLists links, size_t site_count) {
+  Selection selection(links);
   BatchUnionFind components(site_count);
-  IndexedLinks forest;
-  forest.reserve(std::min(links.size(), site_count + kLinksPerTask));
   const size_t max_task_count = 1 + kTasksPerThread * (GetComputeThreadCount() - 1);
   std::vector<FilterTask> tasks;
   for (std::vector<FilterTask> previous_tasks; links.size() > 0 || !previous_tasks.empty();
@@ -110,11 +127,55 @@ IndexedLinks SelectForestLinks(std::span<const IndexedLink> old_links,
     RunInParallel(1 + tasks.size(), [&](size_t index) {
       if (index > 0) return tasks[index - 1].FindCandidates(components);
       for (const FilterTask& task : previous_tasks) {
-        UniteCandidates(task.candidates, components, forest);
+        UniteCandidates(task.candidates, components, selection);
       }
     });
   }
+  return selection;
+}
+
+// Merges `new_links` with the `old_links` whose flag is set.
+IndexedLinks MergeSelectedLinks(std::span<const IndexedLink> old_links,
+                                std::span<const uint8_t> old_flags, IndexedLinks new_links) {
+  if (old_links.empty()) return new_links;
+  const auto count_new_links_before = [&](size_t old_index) -> size_t {
+    if (old_index == 0) return 0;
+    if (old_index == old_links.size()) return new_links.size();
+    return std::ranges::upper_bound(new_links, old_links[old_index].key, {}, &IndexedLink::key) -
+           new_links.begin();
+  };
+  const IndexRanges ranges(old_links.size());
+  const std::vector<size_t> offsets = ranges.ComputeOffsets([&](size_t begin, size_t end) {
+    return std::ranges::count(old_flags.subspan(begin, end - begin), 1) +
+           count_new_links_before(end) - count_new_links_before(begin);
+  });
+  IndexedLinks forest(offsets.back());
+  ranges.VisitRanges([&](size_t range, size_t begin, size_t end) {
+    const IndexedLink* new_link = new_links.data() + count_new_links_before(begin);
+    const IndexedLink* const new_end = new_links.data() + count_new_links_before(end);
+    IndexedLink* next = forest.data() + offsets[range];
+    for (size_t index = begin; index < end; ++index) {
+      if (old_flags[index] == 0) continue;
+      while (new_link != new_end && new_link->key <= old_links[index].key) *next++ = *new_link++;
+      *next++ = old_links[index];
+    }
+    std::copy(new_link, new_end, next);
+  });
   return forest;
+}
+
+}  // namespace
+
+IndexedLinks SelectForestLinks(std::span<const IndexedLink> old_links, IndexedLinks new_links,
+                               size_t site_count) {
+  const Selection selection = SelectLinks({old_links, new_links}, site_count);
+  IndexedLinks selected_links;
+  AppendSelected(
+      new_links.size(), selected_links,
+      [flags = selection.new_flags()](size_t index) { return flags[index] != 0; },
+      [&](size_t index) { return new_links[index]; });
+  new_links = IndexedLinks();
+  return MergeSelectedLinks(old_links, selection.old_flags(), std::move(selected_links));
 }
 
 }  // namespace spantree

@@ -8,8 +8,8 @@
 namespace spantree {
 
 // Returns the minimum spanning forest of both lists, in key order. Of two links with equal keys,
-// that of `new_links` counts as lighter.
-IndexedLinks SelectForestLinks(std::span<const IndexedLink> old_links,
-                               std::span<const IndexedLink> new_links, size_t site_count);
+// that of `new_links` counts as lighter. It frees `new_links` before it allocates the result.
+IndexedLinks SelectForestLinks(std::span<const IndexedLink> old_links, IndexedLinks new_links,
+                               size_t site_count);
 
 }  // namespace spantree

@@ -10,8 +10,6 @@ namespace spantree {
 namespace {
 
 constexpr size_t kLinksPerTask = 2048;
-// The site table is reserved for this many links at a time.
-constexpr size_t kLinksPerInsertion = 1 << 16;
 
 // Returns, in order, the links for which `is_match(link)`, which accesses `filter`, is true.
 template <class IsMatch>
@@ -31,22 +29,27 @@ std::vector<IndexedLink*> FindLinks(std::span<IndexedLink> links, const IdFilter
 
 }  // namespace
 
+// The vector itself would copy, and so take all page faults, on one thread.
+void StreamingKruskal::ReserveBatch(size_t put_count) {
+  if (put_count <= batch_.capacity()) return;
+  IndexedLinks larger_batch;
+  larger_batch.reserve(put_count);
+  AppendCopies(batch_, larger_batch);
+  batch_.swap(larger_batch);
+}
+
 // Most sites are known. They are found in parallel, and only the others are inserted in order.
 void StreamingKruskal::AddLinks(std::span<const Link> links) {
-  for (; links.size() > kLinksPerInsertion; links = links.subspan(kLinksPerInsertion)) {
-    AddLinks(links.first(kLinksPerInsertion));
+  // The site table is reserved for one step at a time.
+  for (const size_t size = GetStepSize(); links.size() > size; links = links.subspan(size)) {
+    AddLinks(links.first(size));
   }
   const auto get_id = [&](size_t end) {
     return (end % 2 == 0 ? links[end / 2].site_a : links[end / 2].site_b).value;
   };
   const size_t first_index = batch_.size();
-  // The vector itself would copy, and so take all page faults, on one thread.
-  if (first_index + links.size() > batch_.capacity()) {
-    IndexedLinks larger_batch;
-    larger_batch.reserve(first_index * 3 / 2 + links.size());
-    AppendCopies(batch_, larger_batch);
-    batch_.swap(larger_batch);
-  }
+  if (first_index + links.size() > batch_.capacity())
+    ReserveBatch(first_index * 5 / 4 + links.size());
   batch_.resize(first_index + links.size());
   IndexedLink* const puts = batch_.data() + first_index;
   const std::vector<uint32_t> new_ends =

@@ -20,7 +20,9 @@ class StreamingKruskal {
   size_t batch_size() const { return batch_.size(); }
 
   void ReserveSites(size_t site_count) { site_indexes_.Reserve(site_count); }
-  void ReserveBatch(size_t put_count) { batch_.reserve(put_count); }
+  void ReserveBatch(size_t put_count);
+  // The puts that AddLinks handles at once. Each step waits for its slowest thread.
+  static size_t GetStepSize() { return 65'536 * GetComputeThreadCount(); }
   // Adds puts to the batch.
   void AddLinks(std::span<const Link> links);
   // Merges and empties the batch. With kRefuse it returns false, and keeps the previous forest, if

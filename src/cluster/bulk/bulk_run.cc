@@ -10,13 +10,34 @@ namespace {
 using ReplacedLinks = StreamingKruskal::ReplacedLinks;
 
 constexpr size_t kMaxQueueFactor = 4;
-constexpr size_t kLinksPerRead = 1 << 16;
 // Building the forest in vain costs more in a larger graph, so the idle timeout grows with it.
 constexpr uint64_t kSitesPerIdleTimeout = 12'000'000;
 
 // A merge takes O(sites) time, and so does a batch of that size.
 uint64_t GetBatchSize(uint64_t min_batch_size, uint64_t site_count) {
   return std::max(min_batch_size, site_count);
+}
+
+// A job adds no more, so that a backlog does not double the batch's memory.
+uint64_t GetBatchCapacity(uint64_t batch_size) { return batch_size + batch_size / 8; }
+
+// Decodes and frees the first `records`: those that fit one step of AddLinks, and at least one.
+UninitializedVector<Link> TakeStep(std::span<std::string>& records) {
+  std::vector<size_t> offsets = {0};
+  for (const std::string& encoded_puts : records) {
+    const size_t end = offsets.back() + CountEncodedPuts(encoded_puts);
+    if (offsets.size() > 1 && end > StreamingKruskal::GetStepSize()) break;
+    offsets.push_back(end);
+  }
+  UninitializedVector<Link> links(offsets.back());
+  RunInParallel(offsets.size() - 1, [&](size_t record) {
+    const std::string encoded_puts = std::move(records[record]);
+    for (size_t index = offsets[record]; index < offsets[record + 1]; ++index) {
+      links[index] = DecodePut(encoded_puts, index - offsets[record]);
+    }
+  });
+  records = records.subspan(offsets.size() - 1);
+  return links;
 }
 
 }  // namespace
@@ -40,7 +61,7 @@ struct BulkRun::Tree {
     kruskal->ReserveBatch(view.GetSummary().site_count);
     for (std::optional<uint64_t> cursor = 0; cursor;) {
       std::vector<Link> links;
-      cursor = view.ReadLinks(*cursor, kLinksPerRead, links);
+      cursor = view.ReadLinks(*cursor, StreamingKruskal::GetStepSize(), links);
       kruskal->AddLinks(links);
     }
     kruskal->MergeBatch(ReplacedLinks::kSelect);
@@ -49,17 +70,10 @@ struct BulkRun::Tree {
   void AddPuts(const ForestView& base, std::vector<std::string> records, Version version) {
     if (!kruskal) StartKruskal(forest ? *std::exchange(forest, nullptr)->GetView() : base);
     if (kruskal->batch_size() == 0) {
-      kruskal->ReserveBatch(std::max(version - merged_version, kruskal->site_count() * 9 / 8));
+      kruskal->ReserveBatch(
+          std::max(version - merged_version, GetBatchCapacity(kruskal->site_count())));
     }
-    UninitializedVector<Link> links;
-    for (std::string& encoded_puts : records) {
-      AppendGenerated(encoded_puts.size() / kEncodedPutBytes, links,
-                      [&](size_t index) { return DecodePut(encoded_puts, index); });
-      std::string().swap(encoded_puts);
-      if (links.size() < kLinksPerRead && &encoded_puts != &records.back()) continue;
-      kruskal->AddLinks(links);
-      links.clear();
-    }
+    for (std::span rest(records); !rest.empty();) kruskal->AddLinks(TakeStep(rest));
   }
 
   void MergeBatch(ReplacedLinks replaced_links, Version version) {
@@ -109,25 +123,38 @@ bool BulkRun::IncludesRecord(const UpdateRecord& record) const {
 void BulkRun::AddRecord(UpdateRecord record) {
   version_ = record.version;
   last_record_time_ = member_.runtime().GetTime();
-  queue_.push_back(std::move(record.encoded_updates));
   if (record.bulk_role == BulkRole::kEnd || version_ == committed_version_) EndRun();
+  queue_.push_back(std::move(record));
+}
+
+std::vector<std::string> BulkRun::TakeRecordsOfBatch() {
+  const uint64_t capacity =
+      GetBatchCapacity(GetBatchSize(member_.options().min_bulk_batch_updates, site_count_));
+  std::vector<std::string> records;
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (!records.empty() && queue_.front().version - tree_->merged_version > capacity) break;
+    queue_start_version_ = queue_.front().version;
+    records.push_back(std::move(queue_.front().encoded_updates));
+  }
+  return records;
 }
 
 void BulkRun::StartJobIfDue(const std::shared_ptr<const ForestView>& base, bool is_idle) {
   site_count_ = std::max(site_count_, base->GetSummary().site_count);
   const Epoch epoch = base->GetEpoch() + 1;
-  const bool needs_forest = (has_ended_ || is_idle) && !FindForest(epoch);
-  if (!tree_ || version_ == base_version_ || (!needs_forest && queue_.empty())) return;
+  const bool lacks_forest = (has_ended_ || is_idle) && !FindForest(epoch);
+  if (!tree_ || version_ == base_version_ || (!lacks_forest && queue_.empty())) return;
 
+  std::vector<std::string> records = TakeRecordsOfBatch();
+  const bool needs_forest = lacks_forest && queue_.empty();
   const std::shared_ptr<Tree> tree = std::move(tree_);
   const ReplacedLinks replaced_links =
       committed_version_ ? ReplacedLinks::kSelect : ReplacedLinks::kRefuse;
   const size_t min_batch_size = member_.options().min_bulk_batch_updates;
-  queue_start_version_ = version_;
   member_.runtime().RunInBackground(
       Lane::kCompute,
-      [=, &runtime = member_.runtime(), records = std::exchange(queue_, {}),
-       version = version_]() mutable {
+      [=, &runtime = member_.runtime(), records = std::move(records),
+       version = queue_start_version_]() mutable {
         tree->job_start_time = runtime.GetTime();
         MeasureStage(runtime, tree->add_duration,
                      [&] { tree->AddPuts(*base, std::exchange(records, {}), version); });
@@ -138,13 +165,16 @@ void BulkRun::StartJobIfDue(const std::shared_ptr<const ForestView>& base, bool 
         if (!needs_forest || tree->is_refused) return;
         MeasureStage(runtime, tree->build_duration, [&] { tree->BuildForest(epoch); });
       },
-      lifetime_.Guard([this, tree] {
+      lifetime_.Guard([this, tree, base, has_backlog = !queue_.empty()] {
         tree_ = tree;
         tree->job_end_time = member_.runtime().GetTime();
         if (tree->kruskal) site_count_ = tree->kruskal->site_count();
         if (tree->forest) site_count_ = tree->forest->GetView()->GetSummary().site_count;
         counted_version_ = queue_start_version_;
-        if (!tree->is_refused) return;
+        if (!tree->is_refused) {
+          if (has_backlog) StartJobIfDue(base, /*is_idle=*/false);
+          return;
+        }
         version_ = queue_start_version_ = tree->merged_version;
         queue_.clear();
         EndRun();

@@ -2,6 +2,7 @@
 // that results. The work runs in the background and changes no committed state.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "cluster/member/member.h"
@@ -45,12 +46,15 @@ class BulkRun {
  private:
   struct Tree;
 
+  // Removes and returns the encoded puts that fit the current batch, and at least one record's.
+  std::vector<std::string> TakeRecordsOfBatch();
+
   Member& member_;
   const Version base_version_;
   const std::optional<Version> committed_version_;
   Version version_;
   Version queue_start_version_;
-  std::vector<std::string> queue_;  // The encoded puts (queue_start_version_, version_].
+  std::deque<UpdateRecord> queue_;  // The puts (queue_start_version_, version_].
   bool has_ended_ = false;
   uint64_t site_count_ = 0;
   Version counted_version_ = base_version_;
