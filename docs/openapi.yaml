@@ -243,6 +243,87 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Path"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tree/links/{link_id}/subtree:
+    get:
+      operationId: getSubtree
+      summary: The site count and the cost of the part that a tree link separates from root_site
+      parameters:
+        - $ref: "#/components/parameters/LinkId"
+        - $ref: "#/components/parameters/RootSite"
+        - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200":
+          description: Without the link itself. A link outside the tree of root_site gets 404
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Subtree"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tree/subtrees:
+    post:
+      operationId: getSubtrees
+      summary: The subtrees behind up to 10,000 links, at one version
+      parameters:
+        - $ref: "#/components/parameters/RootSite"
+        - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
+        - $ref: "#/components/parameters/Consistency"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/LinkIds"}
+            example: {links: [{link_id: 1}, {link_id: 3}]}
+      responses:
+        "200":
+          description: One result per link, in order; an error for a link outside the tree of root_site
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Subtrees"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tree/connecting-subtree:
+    post:
+      operationId: getConnectingSubtree
+      summary: The union of the tree paths between up to 100,000 sites, which is no Steiner tree
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
+        - $ref: "#/components/parameters/Consistency"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SiteList"}
+            example: {sites: [{site: 10}, {site: 12}]}
+      responses:
+        "200":
+          description: The links are ordered by id. A site that does not exist gets 404
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ConnectingSubtree"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tree/components:
+    get:
+      operationId: exportComponents
+      summary: Stream the component of each site at one version
+      parameters:
+        - {name: max_cost, in: query, description: Only links of this cost or less join sites, example: "2.5", schema: {type: string}}
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200":
+          description: CSV with the columns site and component, its lowest site id; a failed export ends without the final chunk
+          headers:
+            Spantree-Site-Count: {schema: {$ref: "#/components/schemas/Count"}}
+            Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/links/{link_id}:
     get:
       operationId: getLink
@@ -288,20 +369,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [links]
-              additionalProperties: false
-              properties:
-                links:
-                  type: array
-                  maxItems: 10000
-                  items:
-                    type: object
-                    required: [link_id]
-                    additionalProperties: false
-                    properties:
-                      link_id: {$ref: "#/components/schemas/IdInput"}
+            schema: {$ref: "#/components/schemas/LinkIds"}
             example: {links: [{link_id: 2}, {link_id: 3}, {link_id: 99}]}
       responses:
         "200":
@@ -373,8 +441,10 @@ paths:
   /v1/tree/links:
     get:
       operationId: exportTree
-      summary: Stream the tree at one version
+      summary: Stream the tree, or its heaviest links, at one version
       parameters:
+        - {name: order, in: query, description: "By descending (cost, link_id); needs limit", schema: {enum: [cost_desc]}}
+        - {name: limit, in: query, description: The number of links; needs order, example: 1, schema: {type: integer, minimum: 0, maximum: 250000}}
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
         - $ref: "#/components/parameters/AtVersion"
@@ -419,20 +489,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [sites]
-              additionalProperties: false
-              properties:
-                sites:
-                  type: array
-                  maxItems: 100000
-                  items:
-                    type: object
-                    required: [site]
-                    additionalProperties: false
-                    properties:
-                      site: {$ref: "#/components/schemas/SiteInput"}
+            schema: {$ref: "#/components/schemas/SiteList"}
             example: {sites: [{site: 10}, {site: 12}]}
       responses:
         "200":
@@ -955,6 +1012,12 @@ components:
       required: true
       example: "12"
       schema: {$ref: "#/components/schemas/Site"}
+    RootSite:
+      name: root_site
+      in: query
+      required: true
+      example: "10"
+      schema: {$ref: "#/components/schemas/Site"}
     Consistency:
       name: consistency
       in: query
@@ -1161,6 +1224,60 @@ components:
         connected: {type: boolean}
         total_cost: {$ref: "#/components/schemas/Decimal"}
         links: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Link"}}
+    LinkIds:
+      type: object
+      required: [links]
+      additionalProperties: false
+      properties:
+        links:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [link_id]
+            additionalProperties: false
+            properties:
+              link_id: {$ref: "#/components/schemas/IdInput"}
+    SiteList:
+      type: object
+      required: [sites]
+      additionalProperties: false
+      properties:
+        sites:
+          type: array
+          maxItems: 100000
+          items:
+            type: object
+            required: [site]
+            additionalProperties: false
+            properties:
+              site: {$ref: "#/components/schemas/SiteInput"}
+    Subtree:
+      type: object
+      required: [version, site_count, total_cost]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        site_count: {$ref: "#/components/schemas/Count"}
+        total_cost: {$ref: "#/components/schemas/Decimal"}
+    Subtrees:
+      type: object
+      required: [version, results]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        results:
+          type: array
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/Subtree"
+              - $ref: "#/components/schemas/Error"
+    ConnectingSubtree:
+      type: object
+      required: [version, component_count, total_cost, links]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        component_count: {$ref: "#/components/schemas/Count"}
+        total_cost: {$ref: "#/components/schemas/Decimal"}
+        links: {type: array, maxItems: 1000000, items: {$ref: "#/components/schemas/Link"}}
     LinkDetails:
       type: object
       required: [version, link, in_tree]

@@ -58,6 +58,10 @@ class NullApi : public Api {
   void CallSnapshots(const SnapshotCall&, Callback<std::vector<SnapshotInfo>> callback) override {
     callback(unsupported_);
   }
+  void StartComponentExport(std::optional<Cost>, ReadPoint,
+                            Callback<ExportPage> callback) override {
+    callback(unsupported_);
+  }
   void ContinueExport(ExportCursor, Callback<ExportPage> callback) override {
     callback(unsupported_);
   }

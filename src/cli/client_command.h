@@ -13,6 +13,7 @@
 // NOLINTNEXTLINE(readability-identifier-naming)
 namespace CLI {
 class App;
+class Option;
 }  // namespace CLI
 
 namespace spantree {

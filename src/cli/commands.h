@@ -17,6 +17,7 @@ void AddSecurityCommand(CLI::App& app);
 // Updates and queries.
 void AddUpdateCommands(CLI::App& app);
 void AddQueryCommands(CLI::App& app);
+void AddSubtreeCommands(CLI::App& app);
 void AddStreamCommands(CLI::App& app);
 void AddSourcesCommand(CLI::App& app);
 void AddBackupCommands(CLI::App& app);

@@ -85,6 +85,7 @@ int RunCommandLine(int argc, char** argv) {
   // Updates and queries.
   AddUpdateCommands(app);
   AddQueryCommands(app);
+  AddSubtreeCommands(app);
   AddStreamCommands(app);
   AddSourcesCommand(app);
   AddBackupCommands(app);

@@ -3,6 +3,7 @@
 
 #include "cli/analysis_text.h"
 #include "cli/commands.h"
+#include "cli/link_output.h"
 #include "cli/site_name_client.h"
 #include "format/fields.h"
 #include "format/json_responses.h"
@@ -53,12 +54,31 @@ void ReportAbsentArgument(ClientCommand& command, const boost::json::object& ans
   fmt::print(stderr, "note: cannot determine whether {} exists: {}\n", argument, error.what());
 }
 
+// The links of `answer` become features, and its other members those of the collection.
+std::string FormatFeatures(boost::json::object answer, SiteNameClient& names,
+                           GeoJsonFormatter& formatter) {
+  std::string text;
+  const bool is_tolerance = answer.contains("swap_link");
+  for (const std::string_view member : {"links", "link", "swap_link"}) {
+    const std::vector<Link> links = TakeLinks(answer, member);
+    formatter.AppendLinks(links, names.FetchNames(FindNamedSites(links)), text,
+                          is_tolerance ? fmt::format(R"(,"role":"{}")", member) : "");
+  }
+  formatter.FinishCollection(answer, text);
+  return text;
+}
+
+enum class Output : uint8_t { kWithoutLinks, kWithLinks };
+
 // `fetch_answer` receives the values of the positional arguments `id_names`.
 void AddReadCommand(CLI::App& app, const std::string& name, const std::string& description,
-                    const std::vector<std::string>& id_names,
+                    const std::vector<std::string>& id_names, Output output,
                     const std::function<boost::json::value(ClientCommand&, Ids)>& fetch_answer,
                     std::string (*format_text)(const boost::json::value&) = nullptr) {
+  const auto sites_file = std::make_shared<SitesFileFlags>();
   const auto run_query = [=, &app](ClientCommand& command) {
+    std::optional<GeoJsonFormatter> geojson_formatter;
+    if (!sites_file->path.empty()) geojson_formatter.emplace(*sites_file);
     const CLI::App& flags = *app.get_subcommand(name);
     SiteNameClient names(command.options(), flags.count("--site-ids") == 0);
     std::vector<uint64_t> ids;
@@ -68,10 +88,14 @@ void AddReadCommand(CLI::App& app, const std::string& name, const std::string& d
                                                  : ParseUnsigned(id_name, text));
     }
     const boost::json::value answer = fetch_answer(command, ids);
-    const std::string json = names.InsertNames(serialize(answer)) + '\n';
-    if (command.is_json()) return WriteOutput(json);
-    format_text == nullptr ? PrintObject(command, json)
-                           : WriteOutput(format_text(boost::json::parse(json)));
+    if (geojson_formatter) {
+      WriteOutput(FormatFeatures(answer.as_object(), names, *geojson_formatter));
+    } else {
+      const std::string json = names.InsertNames(serialize(answer)) + '\n';
+      if (command.is_json()) return WriteOutput(json);
+      format_text == nullptr ? PrintObject(command, json)
+                             : WriteOutput(format_text(boost::json::parse(json)));
+    }
     for (size_t index = 0; index < ids.size(); ++index) {
       if (index > 0 && ids[index] == ids[0]) continue;
       ReportAbsentArgument(command, answer.as_object(), ids[index],
@@ -85,14 +109,17 @@ void AddReadCommand(CLI::App& app, const std::string& name, const std::string& d
         ->required();
   }
   command->add_flag("--site-ids", kSiteIdsDescription);
+  if (output == Output::kWithLinks) AddSitesFileOptions(*command, *sites_file);
   AddReadOptions(*command);
 }
 
 void AddQueryCommand(CLI::App& app, const std::string& name, const std::string& description,
-                     const std::vector<std::string>& id_names, Query (*make_query)(Ids)) {
-  AddReadCommand(app, name, description, id_names, [make_query](ClientCommand& command, Ids ids) {
-    return boost::json::parse(FormatSingleResult(command.AnswerQuery(make_query(ids))));
-  });
+                     const std::vector<std::string>& id_names, Output output,
+                     Query (*make_query)(Ids)) {
+  AddReadCommand(
+      app, name, description, id_names, output, [make_query](ClientCommand& command, Ids ids) {
+        return boost::json::parse(FormatSingleResult(command.AnswerQuery(make_query(ids))));
+      });
 }
 
 boost::json::value FetchPath(ClientCommand& command, Ids ids) {
@@ -139,20 +166,22 @@ void PrintStatus(ClientCommand& command) {
 }  // namespace
 
 void AddQueryCommands(CLI::App& app) {
-  AddQueryCommand(app, "total", "Print the tree's total cost and size", {},
+  AddQueryCommand(app, "total", "Print the tree's total cost and size", {}, Output::kWithoutLinks,
                   [](auto) -> Query { return TotalQuery{}; });
   AddQueryCommand(app, "in-tree", "Print whether a link is in the tree", {"link_id"},
+                  Output::kWithoutLinks,
                   [](auto ids) -> Query { return InTreeQuery{LinkId(ids[0])}; });
   AddQueryCommand(app, "path-max", "Print the most expensive link on the tree path of two sites",
-                  {"site_a", "site_b"},
+                  {"site_a", "site_b"}, Output::kWithLinks,
                   [](auto ids) -> Query { return PathMaxQuery{SiteId(ids[0]), SiteId(ids[1])}; });
   AddReadCommand(app, "path", "Print the links on the tree path of two sites", {"site_a", "site_b"},
-                 FetchPath, FormatPathText);
-  AddReadCommand(app, "link", "Print the sites and the cost of a link", {"link_id"}, FetchLink);
+                 Output::kWithLinks, FetchPath, FormatPathText);
+  AddReadCommand(app, "link", "Print the sites and the cost of a link", {"link_id"},
+                 Output::kWithLinks, FetchLink);
   AddReadCommand(app, "tolerance", "Print the cost at which a link leaves or enters the tree",
-                 {"link_id"}, FetchTolerance, FormatToleranceText);
+                 {"link_id"}, Output::kWithLinks, FetchTolerance, FormatToleranceText);
   AddReadCommand(app, "no-ops", "Print the versions that deleted or repriced an absent link",
-                 {"first_version", "version"}, FetchNoOps);
+                 {"first_version", "version"}, Output::kWithoutLinks, FetchNoOps);
   AddClientCommand(app, "status", "Print the state of the cluster and its services", kQueryTimeout,
                    PrintStatus);
 }

@@ -1,5 +1,6 @@
 #include "cli/site_list.h"
 
+#include <CLI/CLI.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "format/csv_tokenizer.h"
@@ -46,6 +47,15 @@ void ReadSiteFile(const SiteListFlags& flags, std::vector<SiteText>& sites) try 
 }
 
 }  // namespace
+
+void AddSiteListOptions(CLI::App& command, SiteListFlags& flags, CLI::Option& encoding_option) {
+  command.add_option("site", flags.sites)->type_name("ID|NAME");
+  command
+      .add_option("--file", flags.path, "A file with one site per line, or - for standard input")
+      ->type_name("FILE|-");
+  encoding_option.description("The encoding of --file and --sites")
+      ->remove_needs(command.get_option("--sites"));
+}
 
 std::vector<SiteId> ResolveSiteList(const SiteListFlags& flags, SiteNameClient& names) {
   if (flags.sites.empty() && flags.path.empty()) {

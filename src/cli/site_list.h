@@ -1,4 +1,4 @@
-// The sites of `spantree links`.
+// The sites of `spantree links` and `spantree connecting-subtree`.
 #pragma once
 
 #include "cli/site_name_client.h"
@@ -11,6 +11,8 @@ struct SiteListFlags {
   std::string encoding;
 };
 
+// Adds the arguments and --file. `encoding_option` of the sites file then also applies to --file.
+void AddSiteListOptions(CLI::App& command, SiteListFlags& flags, CLI::Option& encoding_option);
 // Throws InputError for an unknown name, and for more than kMaxSitesPerQuery sites.
 std::vector<SiteId> ResolveSiteList(const SiteListFlags& flags, SiteNameClient& names);
 

@@ -57,6 +57,12 @@ const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
   return fetched_names_;
 }
 
+// Names are stored before their links, so one fetch after the export's start has them all.
+const SiteNameTable& SiteNameClient::FetchExportedNames(std::vector<SiteId> ids) {
+  if (!fetches_names_ || ids.empty() || EnsureAllNames()) return fetched_names_;
+  return FetchNames(std::move(ids));
+}
+
 const SiteNameTable& SiteNameClient::FetchAllNames() { return FetchTarget("/v1/sites"); }
 
 bool SiteNameClient::TryFetchAllNames() {

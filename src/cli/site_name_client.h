@@ -33,6 +33,8 @@ class SiteNameClient {
     FetchNames(FindNamedSites(change.removed));
     return FetchNames(FindNamedSites(change.added));
   }
+  // FetchNames for one part of an export that has started.
+  const SiteNameTable& FetchExportedNames(std::vector<SiteId> ids);
   const SiteNameTable& FetchAllNames();
   // Returns false if this call or an earlier one failed within a short timeout, as it does without
   // a log majority.

@@ -62,12 +62,14 @@ void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string&
 
 void AddWhatIfCommand(CLI::App& app) {
   const auto options = std::make_shared<ImportOptions>();
+  const auto sites_file = std::make_shared<SitesFileFlags>();
   const auto prints_site_ids = std::make_shared<bool>();
   CLI::App& command = *AddClientCommand(
       app, "what-if", "Print how an updates.csv would change the tree, and store nothing",
       std::chrono::seconds(60),
-      [=](ClientCommand& client) { PrintWhatIf(client, *options, *prints_site_ids); });
+      [=](ClientCommand& client) { PrintWhatIf(client, *options, *sites_file, *prints_site_ids); });
   AddInputOptions(command, *options);
+  AddSitesFileOptions(command, *sites_file, /*has_other_csv_input=*/true);
   AddReadOptions(command);
   command.add_flag("--site-ids", *prints_site_ids, kSiteIdsDescription);
 }

@@ -53,9 +53,27 @@ std::string DescribeWhatIf(const WhatIfResult& result, const SiteNameTable& name
       after.component_count, FormatChangeCounts(kinds), FormatChangeLines(kinds, names));
 }
 
+std::string FormatWhatIfFeatures(const WhatIfResult& result, const SiteNameTable& names,
+                                 GeoJsonFormatter& formatter) {
+  std::string text;
+  formatter.AppendChange(SplitByKind(result.change), names, text);
+  formatter.FinishCollection({{"version", result.change.version.value},
+                              {"old_total_cost", result.before.total_cost.ToString()},
+                              {"total_cost", result.after.total_cost.ToString()}},
+                             text);
+  return text;
+}
+
 }  // namespace
 
-void PrintWhatIf(ClientCommand& command, const ImportOptions& options, bool prints_site_ids) {
+void PrintWhatIf(ClientCommand& command, const ImportOptions& options, SitesFileFlags sites_file,
+                 bool prints_site_ids) {
+  if (sites_file.path == "-" && options.path == "-") {
+    throw InputError("--sites and the updates cannot both be standard input");
+  }
+  sites_file.drops_leading_zeros = options.has_site_names == false;
+  std::optional<GeoJsonFormatter> geojson_formatter;
+  if (!sites_file.path.empty()) geojson_formatter.emplace(sites_file);
   SiteNameClient stored_names(command.options());
   SiteNameCollector input_names = stored_names.MakeCollector(options.has_literal_names);
   const std::vector<Update> updates = ReadScenario(command.options(), options, input_names);
@@ -68,8 +86,12 @@ void PrintWhatIf(ClientCommand& command, const ImportOptions& options, bool prin
     stored_names.AddKnownNames(input_names.table());
     names = stored_names.FetchNamesOfChange(result.change);
   }
-  WriteOutput(command.is_json() ? InsertSiteNames(FormatWhatIf(result), names)
-                                : DescribeWhatIf(result, names));
+  if (geojson_formatter) {
+    WriteOutput(FormatWhatIfFeatures(result, names, *geojson_formatter));
+  } else {
+    WriteOutput(command.is_json() ? InsertSiteNames(FormatWhatIf(result), names)
+                                  : DescribeWhatIf(result, names));
+  }
   if (command.is_json() || result.no_op_indexes.empty()) return;
   const uint32_t first_index = result.no_op_indexes.front();
   fmt::print(stderr,

@@ -19,7 +19,8 @@ using boost::asio::awaitable;
 // A node waits up to this long for the shards.
 constexpr Duration kAnalysisAllowance = std::chrono::seconds(1);
 
-// A node answers or refuses a what-if within this time. An earlier retry would repeat its work.
+// A node answers or refuses a what-if or a connecting subtree within this time. An earlier retry
+// would repeat its work.
 constexpr Duration kWhatIfAllowance = std::chrono::seconds(6);
 
 std::string FormatSingleQueryTarget(const Query& query) {
@@ -60,20 +61,31 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   HttpRequest request;
   std::string body;
   ReadOptions options = transport.GetReadOptions();
+  Duration allowance = kAnalysisAllowance;
   if (const auto* path = std::get_if<PathQuery>(&query)) {
     request.target = fmt::format("/v1/tree/path?site_a={}&site_b={}", path->site_a, path->site_b);
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
     body = FormatLinkIds(links->link_ids);
     request = {"POST", fmt::format("/v1/link-queries?tolerance={}", links->needs_tolerance),
                "application/json", body};
-  } else {
-    const auto [first, last] = std::get<NoOpsQuery>(query).versions;
+  } else if (const auto* subtrees = std::get_if<SubtreesQuery>(&query)) {
+    body = FormatLinkIds(subtrees->link_ids);
+    request = {"POST", fmt::format("/v1/tree/subtrees?root_site={}", subtrees->root_site),
+               "application/json", body};
+  } else if (const auto* connecting = std::get_if<ConnectingSubtreeQuery>(&query)) {
+    body = FormatSites(connecting->sites);
+    request = {"POST", "/v1/tree/connecting-subtree", "application/json", body};
+    allowance = kWhatIfAllowance;
+  } else if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) {
+    const auto [first, last] = no_ops->versions;
     request.target = fmt::format("/v1/no-ops?first_version={}&version={}", first, last);
     options = {};
+  } else {
+    co_return Error{wire::INVALID_ARGUMENT, "query needs RunWhatIf or ExportHeaviestLinks"};
   }
   request.target = AppendReadOptions(std::move(request.target), options);
   const auto response = co_await transport.SendWithRetries(
-      request, transport.GetAttemptTimeout(body.size()) + kAnalysisAllowance, nullptr);
+      request, transport.GetAttemptTimeout(body.size()) + allowance, nullptr);
   co_return ParseResponse(response, [&](std::string_view text) {
     boost::json::value answer = boost::json::parse(text);
     transport.RaiseVersionFloor(Version(answer.at("version").to_number<uint64_t>()));
@@ -187,6 +199,26 @@ void Client::ExportLinks(LinkSelection selection,
   transport_->Spawn(
       [&transport = *transport_, selection = std::move(selection), on_links = std::move(on_links)] {
         return StreamExport(transport, selection, on_links);
+      },
+      std::move(callback));
+}
+
+void Client::ExportHeaviestLinks(uint64_t limit,
+                                 std::function<void(std::span<const Link>)> on_links,
+                                 Callback<Version> callback) {
+  transport_->Spawn(
+      [&transport = *transport_, limit, on_links = std::move(on_links)] {
+        return StreamHeaviestLinks(transport, limit, on_links);
+      },
+      std::move(callback));
+}
+
+void Client::ExportComponents(std::optional<Cost> max_cost,
+                              std::function<void(std::span<const SiteComponent>)> on_rows,
+                              Callback<Version> callback) {
+  transport_->Spawn(
+      [&transport = *transport_, max_cost, on_rows = std::move(on_rows)] {
+        return StreamComponents(transport, max_cost, on_rows);
       },
       std::move(callback));
 }

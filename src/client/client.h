@@ -70,7 +70,8 @@ class Client {
                      Callback<QueryResults> callback);
 
   // Answers at the version floor or later, with the body of GET /v1/tree/path,
-  // POST /v1/link-queries or GET /v1/no-ops.
+  // POST /v1/link-queries, GET /v1/no-ops, POST /v1/tree/subtrees or
+  // POST /v1/tree/connecting-subtree. A WhatIfQuery and a HeaviestLinksQuery have other methods.
   void AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> callback);
 
   // Returns the effect of 1 to kMaxUpdatesPerRequest updates on the tree at the version floor or
@@ -83,6 +84,13 @@ class Client {
   // The same for the candidate links of at most kMaxSitesPerQuery sites, or of the whole graph.
   void ExportLinks(LinkSelection selection, std::function<void(std::span<const Link>)> on_links,
                    Callback<Version> callback);
+  // The same for the `limit` heaviest tree links, by descending (cost, link_id).
+  void ExportHeaviestLinks(uint64_t limit, std::function<void(std::span<const Link>)> on_links,
+                           Callback<Version> callback);
+  // The same for the component of each site, under the links of at most `max_cost` or under all.
+  void ExportComponents(std::optional<Cost> max_cost,
+                        std::function<void(std::span<const SiteComponent>)> on_rows,
+                        Callback<Version> callback);
 
   // Streams consecutive changes after `from_version`, or the current version, and resumes on
   // another endpoint after a failure. When `on_change` returns false, `callback` gets the version

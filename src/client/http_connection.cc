@@ -217,6 +217,9 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       if (const std::string_view count = message["Spantree-Link-Count"]; !count.empty()) {
         response.link_count = ParseUnsigned("Spantree-Link-Count", count);
       }
+      if (const std::string_view count = message["Spantree-Site-Count"]; !count.empty()) {
+        response.site_count = ParseUnsigned("Spantree-Site-Count", count);
+      }
       if (const std::string_view id = message["Spantree-Cluster-Id"]; !id.empty()) {
         response.cluster_id = ParseUnsigned("Spantree-Cluster-Id", id);
       }

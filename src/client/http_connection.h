@@ -19,6 +19,7 @@ struct HttpResponse {
   unsigned status = 0;
   std::optional<Version> version;      // The Spantree-Version header.
   std::optional<uint64_t> link_count;  // The Spantree-Link-Count header.
+  std::optional<uint64_t> site_count;  // The Spantree-Site-Count header.
   std::optional<uint64_t> cluster_id;  // The Spantree-Cluster-Id header.
   uint64_t generation_id = 0;          // The Spantree-Generation-Id header.
   std::string body;

@@ -4,6 +4,7 @@
 
 #include "format/csv_reader.h"
 #include "format/csv_writer.h"
+#include "format/fields.h"
 #include "format/json_analysis.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kStreamTimeout = std::chrono::seconds(2);
 // It exceeds the time for which a node waits for the slots.
 constexpr Duration kLinkExportStartTimeout = std::chrono::seconds(6);
+// A node sends the header of an export of components once it has computed them.
+constexpr Duration kComponentsStartTimeout = std::chrono::seconds(30);
 constexpr Duration kExportPageTimeout = std::chrono::seconds(30);
 
 // Removes and returns the complete lines of `text`, whose first `searched_bytes` have no newline.
@@ -131,62 +134,122 @@ class ChangeFeed {
   Error stream_error_;
 };
 
-}  // namespace
+// The rows of an export.
+struct RowFormat {
+  std::string_view plural_name;
+  std::string_view count_header_name;
+  std::optional<uint64_t> HttpResponse::* count_header;
+};
+constexpr RowFormat kLinkRows = {"links", "Spantree-Link-Count", &HttpResponse::link_count};
+constexpr RowFormat kComponentRows = {"sites", "Spantree-Site-Count", &HttpResponse::site_count};
 
-boost::asio::awaitable<Result<Version>> StreamExport(
-    Transport& transport, std::optional<LinkSelection> selection,
-    std::function<void(std::span<const Link>)> on_links) {
+// Receives whole lines without the CSV header, at least one, and returns their number.
+using RowConsumer = std::function<size_t(std::string)>;
+
+boost::asio::awaitable<Result<Version>> StreamRows(Transport& transport, HttpRequest request,
+                                                   Duration start_timeout, RowFormat format,
+                                                   RowConsumer consume_rows) {
   if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   size_t searched_bytes = 0;
   bool has_header = false;
-  uint64_t link_count = 0;
-  HttpRequest request{.target = selection ? "/v1/links" : "/v1/tree/links",
-                      .body_timeout = kExportPageTimeout};
-  std::string body;
-  if (selection && selection->sites) {
-    if (selection->sites->size() > kMaxSitesPerQuery)
-      co_return Error{wire::TOO_LARGE, DescribeSiteLimit()};
-    request.method = "POST";
-    request.target = "/v1/sites/links";
-    request.content_type = "application/json";
-    request.body = body = FormatSites(*selection->sites);
-  }
+  uint64_t row_count = 0;
+  request.body_timeout = kExportPageTimeout;
   request.target = AppendReadOptions(std::move(request.target), transport.GetReadOptions());
   request.consume_body = [&](HttpResponse& response) {
     transport.RaiseVersionFloor(GetStreamVersion(response));
     std::string lines = TakeCompleteLines(response.body, searched_bytes);
     if (lines.empty() || transport.is_closed()) return true;
-    if (std::exchange(has_header, true)) lines.insert(0, kGraphCsvHeader);
-    std::vector<Link> links;
-    CsvReader reader(lines, {DecimalSeparator::kPoint});
-    for (const Update& put : reader.ReadUpdates(SIZE_MAX)) links.push_back(put.link);
-    link_count += links.size();
-    if (!links.empty()) on_links(links);
+    if (!std::exchange(has_header, true)) lines.erase(0, lines.find('\n') + 1);
+    if (!lines.empty()) row_count += consume_rows(std::move(lines));
     return true;
   };
   const std::function<bool(RetryState&)> can_retry = [&](RetryState&) {
     searched_bytes = 0;
     has_header = false;
-    return link_count == 0;
+    return row_count == 0;
   };
-  const auto response = co_await transport.SendWithRetries(
-      request, selection ? kLinkExportStartTimeout : kStreamTimeout, can_retry);
-  if (response && !response->link_count) {
-    co_return Error{wire::INTERNAL,
-                    "the export has no Spantree-Link-Count header, so it may be incomplete; "
-                    "upgrade the nodes first, or let the proxy forward that header"};
+  const auto response = co_await transport.SendWithRetries(request, start_timeout, can_retry);
+  if (!response && row_count == 0) co_return response.error();
+  if (!response) {
+    co_return Error{response.error().code, "the export is incomplete: " + response.error().message};
   }
-  if (response && response->link_count != link_count) {
+  const std::optional<uint64_t> expected_count = (*response).*format.count_header;
+  if (!expected_count) {
+    co_return Error{wire::INTERNAL,
+                    fmt::format("the export has no {} header, so it may be incomplete; upgrade the "
+                                "nodes first, or let the proxy forward that header",
+                                format.count_header_name)};
+  }
+  if (expected_count != row_count) {
     // A proxy has turned a reset into an orderly end.
     co_return Error{
         wire::UNAVAILABLE,
-        fmt::format(
-            "the export is incomplete: it has {} links, and its Spantree-Link-Count header is {}",
-            link_count, *response->link_count)};
+        fmt::format("the export is incomplete: it has {} {}, and its {} header is {}", row_count,
+                    format.plural_name, format.count_header_name, *expected_count)};
   }
-  if (response) co_return GetStreamVersion(*response);
-  if (link_count == 0) co_return response.error();
-  co_return Error{response.error().code, "the export is incomplete: " + response.error().message};
+  co_return GetStreamVersion(*response);
+}
+
+boost::asio::awaitable<Result<Version>> StreamLinks(
+    Transport& transport, HttpRequest request, Duration start_timeout,
+    std::function<void(std::span<const Link>)> on_links) {
+  const auto parse_links = [on_links = std::move(on_links)](std::string lines) {
+    lines.insert(0, kGraphCsvHeader);
+    std::vector<Link> links;
+    CsvReader reader(lines, {DecimalSeparator::kPoint});
+    for (const Update& put : reader.ReadUpdates(SIZE_MAX)) links.push_back(put.link);
+    if (!links.empty()) on_links(links);
+    return links.size();
+  };
+  return StreamRows(transport, std::move(request), start_timeout, kLinkRows, parse_links);
+}
+
+}  // namespace
+
+boost::asio::awaitable<Result<Version>> StreamExport(
+    Transport& transport, std::optional<LinkSelection> selection,
+    std::function<void(std::span<const Link>)> on_links) {
+  HttpRequest request{.target = selection ? "/v1/links" : "/v1/tree/links"};
+  std::string body;
+  if (selection && selection->sites) {
+    if (selection->sites->size() > kMaxSitesPerQuery)
+      co_return Error{wire::TOO_LARGE, DescribeSiteLimit()};
+    body = FormatSites(*selection->sites);
+    request = {"POST", "/v1/sites/links", "application/json", body};
+  }
+  co_return co_await StreamLinks(transport, std::move(request),
+                                 selection ? kLinkExportStartTimeout : kStreamTimeout,
+                                 std::move(on_links));
+}
+
+boost::asio::awaitable<Result<Version>> StreamHeaviestLinks(
+    Transport& transport, uint64_t limit, std::function<void(std::span<const Link>)> on_links) {
+  return StreamLinks(transport,
+                     {.target = fmt::format("/v1/tree/links?order=cost_desc&limit={}", limit)},
+                     kLinkExportStartTimeout, std::move(on_links));
+}
+
+boost::asio::awaitable<Result<Version>> StreamComponents(
+    Transport& transport, std::optional<Cost> max_cost,
+    std::function<void(std::span<const SiteComponent>)> on_rows) {
+  HttpRequest request{.target = "/v1/tree/components"};
+  if (max_cost) request.target += "?max_cost=" + max_cost->ToString();
+  const auto parse_rows = [on_rows = std::move(on_rows)](const std::string& lines) {
+    std::vector<SiteComponent> rows;
+    for (std::string_view rest = lines; !rest.empty();) {
+      const std::string_view line = rest.substr(0, rest.find('\n'));
+      rest.remove_prefix(line.size() + 1);
+      const size_t comma = line.find(',');
+      if (comma == line.npos)
+        throw InputError(fmt::format("row {} has no comma", QuoteValue(line)));
+      rows.push_back({SiteId(ParseUnsigned("site", line.substr(0, comma))),
+                      SiteId(ParseUnsigned("component", line.substr(comma + 1)))});
+    }
+    on_rows(rows);
+    return rows.size();
+  };
+  return StreamRows(transport, std::move(request), kComponentsStartTimeout, kComponentRows,
+                    parse_rows);
 }
 
 boost::asio::awaitable<Result<Version>> StreamChanges(

@@ -1,4 +1,4 @@
-// The client side of the two streamed responses; see Client::Export and Client::Watch.
+// The client side of the streamed responses; see Client::Export and Client::Watch.
 #pragma once
 
 #include <span>
@@ -13,6 +13,13 @@ namespace spantree {
 boost::asio::awaitable<Result<Version>> StreamExport(
     Transport& transport, std::optional<LinkSelection> selection,
     std::function<void(std::span<const Link>)> on_links);
+
+boost::asio::awaitable<Result<Version>> StreamHeaviestLinks(
+    Transport& transport, uint64_t limit, std::function<void(std::span<const Link>)> on_links);
+
+boost::asio::awaitable<Result<Version>> StreamComponents(
+    Transport& transport, std::optional<Cost> max_cost,
+    std::function<void(std::span<const SiteComponent>)> on_rows);
 
 boost::asio::awaitable<Result<Version>> StreamChanges(
     Transport& transport, std::optional<Version> version,

@@ -18,13 +18,15 @@ IdDirectory IndexNodes(std::span<const Element> elements, GetId get_id) {
 // One directory after the other, because each has temporary arrays.
 BaseTree::BaseTree(std::shared_ptr<const BaseNodes> nodes)
     : nodes_(std::move(nodes)),
+      cost_blocks_(nodes_->keys()->link_keys),
       site_directory_(
           IndexNodes(nodes_->records(), [](const NodeRecord& record) { return record.site; })),
       link_directory_(IndexNodes<LinkKey>(nodes_->keys()->link_keys,
                                           [](LinkKey key) { return GetTreeLinkId(key); })) {}
 
 size_t BaseTree::CountBytes() const {
-  return nodes_->CountBytes() + site_directory_.CountBytes() + link_directory_.CountBytes();
+  return nodes_->CountBytes() + cost_blocks_.CountBytes() + site_directory_.CountBytes() +
+         link_directory_.CountBytes();
 }
 
 }  // namespace spantree

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "forest/base_nodes.h"
+#include "forest/cost_blocks.h"
 #include "forest/id_directory.h"
 
 namespace spantree {
@@ -15,6 +16,7 @@ class BaseTree {
   BaseTree& operator=(const BaseTree&) = delete;
 
   const BaseNodes& nodes() const { return *nodes_; }
+  const CostBlocks& cost_blocks() const { return cost_blocks_; }
   // Without nodes().keys().
   size_t CountBytes() const;
 
@@ -34,6 +36,7 @@ class BaseTree {
 
  private:
   std::shared_ptr<const BaseNodes> nodes_;
+  CostBlocks cost_blocks_;
   IdDirectory site_directory_;
   IdDirectory link_directory_;
 };

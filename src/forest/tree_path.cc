@@ -1,5 +1,9 @@
 #include "forest/tree_path.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "graph/radix_sort.h"
+
 namespace spantree {
 namespace {
 
@@ -9,6 +13,17 @@ int GetNearSide(const TreeLink& link, TourPosition position) {
   const bool is_below =
       link.tokens[child_side] < position && position < link.tokens[child_side ^ 1];
   return is_below ? child_side : child_side ^ 1;
+}
+
+// Returns the heaviest link of each segment, which is virtual if its ends are disconnected. The
+// result_index of a segment must be its index.
+UninitializedVector<TreeLink> FindMaximumLinks(const LayeredTree& tree,
+                                               std::span<const PathSegment> segments) {
+  std::vector<LinkKey> maxima(segments.size(), kEmptyPathKey);
+  tree.RaiseMaxima(segments, maxima);
+  std::vector<TreeLinkId> ids(segments.size());
+  std::ranges::transform(maxima, ids.begin(), [](LinkKey key) { return GetTreeLinkId(key); });
+  return tree.GetTreeLinks(tree.LocateLinks(ids));
 }
 
 }  // namespace
@@ -37,14 +52,9 @@ std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& 
   while (!segments.empty()) {
     const std::vector<PathSegment> batch = std::exchange(segments, {});
     const std::vector<uint32_t> batch_predecessors = std::exchange(predecessors, {});
-    std::vector<LinkKey> maxima(batch.size(), kEmptyPathKey);
-    tree.RaiseMaxima(batch, maxima);
-    if (maxima[0].cost == kVirtualCost) return TreePath();
+    const UninitializedVector<TreeLink> links = FindMaximumLinks(tree, batch);
+    if (IsVirtual(links[0].link)) return TreePath();
     if (list.size() - 1 + batch.size() > max_link_count) return std::nullopt;
-
-    std::vector<TreeLinkId> ids(batch.size());
-    std::ranges::transform(maxima, ids.begin(), [](LinkKey key) { return GetTreeLinkId(key); });
-    const UninitializedVector<TreeLink> links = tree.GetTreeLinks(tree.LocateLinks(ids));
     for (const auto& [from, to, index] : batch) {
       const TreeLink& link = links[index];
       const uint32_t element = list.size();
@@ -62,6 +72,45 @@ std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& 
     path.links.push_back(list[index].link);
   }
   return path;
+}
+
+std::optional<ConnectingSubtree> FindConnectingSubtree(const ForestView& forest,
+                                                       std::vector<TourPosition> positions,
+                                                       size_t max_link_count) {
+  const LayeredTree& tree = forest.GetIndexedTree();
+  std::vector<PathSegment> segments;
+  // Two paths divide their common part at the same links, so most of it is searched only once.
+  boost::unordered_flat_set<uint64_t> known_segments;
+  const auto add_segment = [&](TourPosition from, TourPosition to) {
+    const auto [low, high] = std::minmax(from.value, to.value);
+    if (from == to || !known_segments.insert(uint64_t{low} << 32 | high).second) return;
+    segments.push_back({from, to, static_cast<uint32_t>(segments.size())});
+  };
+  std::ranges::sort(positions);
+  for (size_t index = 1; index < positions.size(); ++index) {
+    add_segment(positions[index - 1], positions[index]);
+  }
+
+  ConnectingSubtree subtree{.component_count = positions.empty() ? 0U : 1U};
+  boost::unordered_flat_set<LinkId> known_links;
+  while (!segments.empty()) {
+    const std::vector<PathSegment> batch = std::exchange(segments, {});
+    const UninitializedVector<TreeLink> links = FindMaximumLinks(tree, batch);
+    for (const auto& [from, to, index] : batch) {
+      const TreeLink& link = links[index];
+      if (IsVirtual(link.link)) {
+        ++subtree.component_count;  // A component is one interval of the tour.
+        continue;
+      }
+      if (known_links.insert(link.link.id).second) subtree.links.push_back(link.link);
+      if (subtree.links.size() > max_link_count) return std::nullopt;
+      const int near_side = GetNearSide(link, from);
+      add_segment(from, link.site_positions[near_side]);
+      add_segment(link.site_positions[near_side ^ 1], to);
+    }
+  }
+  RadixSort(subtree.links, [](const Link& link) { return link.id.value; });
+  return subtree;
 }
 
 }  // namespace spantree

@@ -10,4 +10,11 @@ namespace spantree {
 std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& query,
                                      size_t max_link_count);
 
+// Returns the union of the tree paths between the sites at `positions`, or nullopt if it has more
+// than `max_link_count` links. The paths between neighbors in the tour cover it, each link at most
+// twice.
+std::optional<ConnectingSubtree> FindConnectingSubtree(const ForestView& forest,
+                                                       std::vector<TourPosition> positions,
+                                                       size_t max_link_count);
+
 }  // namespace spantree

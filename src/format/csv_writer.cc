@@ -91,6 +91,19 @@ void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
     AppendNamedRow(link, names, /*forces_quotes=*/false, /*quotes_cost=*/false, output);
 }
 
+void AppendComponentCsvRows(std::span<const SiteComponent> rows, const SiteNameTable& names,
+                            std::string& output) {
+  for (const auto [site, component] : rows) {
+    if (names.lines().empty()) {
+      AppendText(output, site, ",", component, "\n");
+      continue;
+    }
+    AppendSite(site, names.FindName(site), /*forces_quotes=*/false, output);
+    AppendSite(component, names.FindName(component), /*forces_quotes=*/false, output += ',');
+    output += '\n';
+  }
+}
+
 bool NeedsQuotes(std::string_view name) { return name.find_first_of("\",;|") != name.npos; }
 
 std::string_view RemoveFormulaGuard(std::string_view field) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "graph/update.h"
+#include "graph/analysis.h"
 
 namespace spantree {
 
@@ -13,6 +13,7 @@ class SiteNameTable;
 
 inline constexpr std::string_view kGraphCsvHeader = "link_id,site_a,site_b,cost\n";
 inline constexpr std::string_view kUpdatesCsvHeader = "op,link_id,site_a,site_b,cost\n";
+inline constexpr std::string_view kComponentsCsvHeader = "site,component\n";
 
 // Both append rows without a header.
 void AppendGraphCsvRows(std::span<const Link> links, std::string& output);
@@ -22,6 +23,9 @@ void AppendUpdatesCsvRows(std::span<const Update> updates, std::string& output);
 // would evaluate, that is, one that starts with = + - or @ after any apostrophes.
 void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
                         std::string& output);
+// Appends rows without a header. Names are quoted and guarded likewise.
+void AppendComponentCsvRows(std::span<const SiteComponent> rows, const SiteNameTable& names,
+                            std::string& output);
 std::string_view RemoveFormulaGuard(std::string_view field);
 bool NeedsQuotes(std::string_view name);
 

@@ -145,7 +145,8 @@ void GeoJsonWriter::AppendLine(const Site& start, const Site& end, std::string& 
 }
 
 void GeoJsonWriter::AppendFeature(const Link& link, const Site* start, const Site* end,
-                                  const SiteNameTable& names, std::string& output) {
+                                  const SiteNameTable& names, std::string_view properties,
+                                  std::string& output) {
   AppendText(output, R"({"type":"Feature","properties":{"link_id":")", link.id, R"(","cost":)",
              link.cost);
   const auto append_site = [&](std::string_view site_key, std::string_view name_key, SiteId id,
@@ -163,7 +164,7 @@ void GeoJsonWriter::AppendFeature(const Link& link, const Site* start, const Sit
   };
   append_site(R"(,"site_a":)", R"(,"name_a":)", link.site_a, start);
   append_site(R"(,"site_b":)", R"(,"name_b":)", link.site_b, end);
-  output += R"(},"geometry":)";
+  output.append(properties) += R"(},"geometry":)";
   if (start != nullptr && end != nullptr) {
     AppendLine(*start, *end, output);
   } else {
@@ -173,7 +174,8 @@ void GeoJsonWriter::AppendFeature(const Link& link, const Site* start, const Sit
 }
 
 std::vector<Link> GeoJsonWriter::AppendFeatures(std::span<const Link> links,
-                                                const SiteNameTable& names, std::string& output) {
+                                                const SiteNameTable& names, std::string& output,
+                                                std::string_view properties) {
   // In a loop of their own, the cache misses of the lookups overlap.
   std::vector<std::pair<const Site*, const Site*>> ends;
   for (const Link& link : links) ends.emplace_back(FindSite(link.site_a), FindSite(link.site_b));
@@ -181,7 +183,7 @@ std::vector<Link> GeoJsonWriter::AppendFeatures(std::span<const Link> links,
   for (size_t index = 0; index < links.size(); ++index) {
     const auto [start, end] = ends[index];
     output += std::exchange(has_features_, true) ? ",\n" : "\n";
-    AppendFeature(links[index], start, end, names, output);
+    AppendFeature(links[index], start, end, names, properties, output);
     if (start == nullptr || end == nullptr) unlocated_links.push_back(links[index]);
   }
   return unlocated_links;

@@ -21,8 +21,11 @@ class GeoJsonWriter {
   // Appends one line per link, with the commas of a JSON array between them, also across calls.
   // Returns the links whose geometry is null, because a site has no unique position. Throws
   // InputError for a site that is the name of one row, and either a number or the id of another.
+  // `properties` is JSON text for further properties of each feature, each after a comma.
   std::vector<Link> AppendFeatures(std::span<const Link> links, const SiteNameTable& names,
-                                   std::string& output);
+                                   std::string& output, std::string_view properties = "");
+  // The next feature is the first of another array.
+  void StartArray() { has_features_ = false; }
 
  private:
   struct Site {
@@ -46,7 +49,8 @@ class GeoJsonWriter {
   const Site* FindSite(SiteId id) const;
   static void AppendLine(const Site& start, const Site& end, std::string& output);
   static void AppendFeature(const Link& link, const Site* start, const Site* end,
-                            const SiteNameTable& names, std::string& output);
+                            const SiteNameTable& names, std::string_view properties,
+                            std::string& output);
 
   bool drops_leading_zeros_;
   CsvNumberFormat number_format_{DecimalSeparator::kDetect};

@@ -114,6 +114,16 @@ void AppendLinkJson(const Link& link, std::string& output) {
              link.site_b, R"(","cost":")", link.cost, R"("})");
 }
 
+std::vector<Link> TakeLinks(json::object& object, std::string_view name) {
+  std::vector<Link> links;
+  if (const json::value* member = object.if_contains(name)) {
+    if (member->is_array()) links = DecodeArray(*member, DecodeLink);
+    if (member->is_object()) links = {DecodeLink(*member)};
+  }
+  object.stable_erase(name);
+  return links;
+}
+
 std::string FormatSession(SessionId session) {
   return fmt::format("{{\"session\":\"{}\"}}\n", session);
 }

@@ -13,9 +13,15 @@
 #include "graph/what_if.h"
 #include "io/result.h"
 
+namespace boost::json {
+class object;  // NOLINT(readability-identifier-naming)
+}  // namespace boost::json
+
 namespace spantree {
 
 void AppendLinkJson(const Link& link, std::string& output);
+// Removes the member `name` of `object`, which is absent, null, a link or an array of links.
+std::vector<Link> TakeLinks(boost::json::object& object, std::string_view name);
 
 std::string FormatSession(SessionId session);
 SessionId ParseSession(std::string_view json);

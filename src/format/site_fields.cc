@@ -119,6 +119,15 @@ std::vector<SiteId> FindNamedSites(std::span<const Link> links) {
   return ids;
 }
 
+std::vector<SiteId> FindNamedSites(std::span<const SiteComponent> rows) {
+  std::vector<SiteId> ids;
+  for (const auto [site, component] : rows) {
+    if (MayHaveName(site)) ids.push_back(site);
+    if (MayHaveName(component)) ids.push_back(component);
+  }
+  return ids;
+}
+
 std::vector<SiteId> FindNamedSites(std::string_view json) {
   std::vector<SiteId> ids;
   ScanNamedSites(json, [&](SiteId id, std::string_view) { ids.push_back(id); });

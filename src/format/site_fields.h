@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "format/site_name_collector.h"
-#include "graph/link.h"
+#include "graph/analysis.h"
 #include "graph/site_names.h"
 
 namespace spantree {
@@ -51,6 +51,7 @@ struct SiteResolver {
 
 // The sites of `links` that may have a name.
 std::vector<SiteId> FindNamedSites(std::span<const Link> links);
+std::vector<SiteId> FindNamedSites(std::span<const SiteComponent> rows);
 // For the JSON of this program's responses: the site_a and site_b values that may have a name.
 std::vector<SiteId> FindNamedSites(std::string_view json);
 // Replaces those values by their names.

@@ -15,6 +15,8 @@ inline constexpr size_t kMaxPathLinkCount = 250'000;
 inline constexpr size_t kMaxShortPathLinkCount = 4096;
 // A longer path would delay epochs, so it is computed on a lane.
 inline constexpr size_t kMaxForegroundPathLinkCount = 256;
+inline constexpr size_t kMaxConnectingLinkCount = 1'000'000;
+inline constexpr size_t kMaxHeaviestLinkCount = 250'000;
 inline constexpr size_t kMaxLinksPerQuery = 10'000;
 // The search for 10,000 replacements would delay epochs (journal/slot-queries.md).
 inline constexpr size_t kMaxTolerancesPerQuery = 1000;
@@ -38,7 +40,21 @@ struct LinksQuery {
 struct NoOpsQuery {
   VersionRange versions;  // From 1 to kMaxUpdatesPerRequest versions, none of them 0.
 };
-using AnalysisQuery = std::variant<PathQuery, LinksQuery, NoOpsQuery, WhatIfQuery>;
+// For each tree link, the part of its component that it separates from `root_site`.
+struct SubtreesQuery {
+  SiteId root_site;
+  std::vector<LinkId> link_ids;  // At most kMaxLinksPerQuery; duplicates are allowed.
+};
+struct HeaviestLinksQuery {
+  uint64_t limit = 0;  // At most kMaxHeaviestLinkCount.
+};
+// The union of the tree paths between `sites`.
+struct ConnectingSubtreeQuery {
+  std::vector<SiteId> sites;  // At most kMaxSitesPerQuery; duplicates are allowed.
+  uint64_t max_link_count = kMaxConnectingLinkCount;  // A larger subtree is TOO_LARGE.
+};
+using AnalysisQuery = std::variant<PathQuery, LinksQuery, NoOpsQuery, WhatIfQuery, SubtreesQuery,
+                                   HeaviestLinksQuery, ConnectingSubtreeQuery>;
 
 struct TreePath {
   bool connected = false;   // As in PathMaxResult.
@@ -58,13 +74,44 @@ struct LinkDetails {
   friend bool operator==(const LinkDetails&, const LinkDetails&) = default;
 };
 
-// Only the field for the query's type is set.
+// Sent between nodes as is, so it has no padding.
+struct Subtree {
+  enum class Status : uint32_t { kFound, kNotInTree, kOtherComponent };
+
+  TotalCost total_cost;  // Without the separating link.
+  uint32_t site_count = 0;
+  Status status = Status::kFound;
+
+  friend bool operator==(const Subtree&, const Subtree&) = default;
+};
+
+struct ConnectingSubtree {
+  uint64_t component_count = 0;  // Of the components that contain one of the sites.
+  std::vector<Link> links;       // By ascending link id.
+
+  friend bool operator==(const ConnectingSubtree&, const ConnectingSubtree&) = default;
+};
+
+// A row of the export of components.
+struct SiteComponent {
+  SiteId site;
+  SiteId component;  // The lowest site id of the component.
+
+  friend auto operator<=>(const SiteComponent&, const SiteComponent&) = default;
+};
+
+// Only the field for the query's type is set, or else `absent_site`.
 struct AnalysisResult {
   Version version;
   TreePath path;
   std::vector<LinkDetails> links;       // One per link id.
   std::vector<Version> no_op_versions;  // Ascending.
   WhatIfResult what_if;
+  std::vector<Subtree> subtrees;     // One per link id.
+  std::vector<Link> heaviest_links;  // By descending LinkKey.
+  ConnectingSubtree connecting_subtree;
+  // A site of a SubtreesQuery or a ConnectingSubtreeQuery that the forest lacks.
+  std::optional<SiteId> absent_site;
 
   friend bool operator==(const AnalysisResult&, const AnalysisResult&) = default;
 };

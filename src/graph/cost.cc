@@ -5,6 +5,7 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <charconv>
 #include <cstdlib>
+#include <utility>
 
 #include "graph/check.h"
 #include "graph/decimal_digits.h"
@@ -51,17 +52,20 @@ Magnitude DecodeMagnitude(int64_t key) {
           static_cast<int>(index / kMantissasPerExponent) - kMaxExponent};
 }
 
-void AddKey(int64_t key, Limbs& total) {
-  if (key == 0) return;
-  const auto [mantissa, exponent] = DecodeMagnitude(key);
-  const Limbs term = MultiplyLimbs(kPowersOfTen[exponent + kMaxExponent], mantissa);
-  const uint64_t complement_mask = key < 0 ? ~uint64_t{0} : 0;
-  Uint128 carry = key < 0 ? 1 : 0;
+void AddLimbs(const Limbs& term, bool negates_term, Limbs& total) {
+  const uint64_t complement_mask = negates_term ? ~uint64_t{0} : 0;
+  Uint128 carry = negates_term ? 1 : 0;
   for (size_t i = 0; i < total.size(); ++i) {
     carry += static_cast<Uint128>(total[i]) + (term[i] ^ complement_mask);
     total[i] = static_cast<uint64_t>(carry);
     carry >>= 64;
   }
+}
+
+void AddKey(int64_t key, Limbs& total) {
+  if (key == 0) return;
+  const auto [mantissa, exponent] = DecodeMagnitude(key);
+  AddLimbs(MultiplyLimbs(kPowersOfTen[exponent + kMaxExponent], mantissa), key < 0, total);
 }
 
 // Writes 0.`digits` * 10^`point_index` in positional notation. `digits` is not all zeros.
@@ -246,6 +250,34 @@ TotalCost TotalCost::Parse(std::string_view text) {
 void TotalCost::Add(Cost cost) { AddKey(cost.key(), limbs_); }
 
 void TotalCost::Subtract(Cost cost) { AddKey(-cost.key(), limbs_); }
+
+// The mantissas of each exponent are summed first, which saves most of the wide multiplications.
+void TotalCost::AddAll(std::span<const Cost> costs) {
+  constexpr size_t kMaxTermCount = INT64_MAX / (10 * kMinMantissa);
+  std::array<int64_t, kPowersOfTen.size()> sums{};
+  for (size_t begin = 0; begin < costs.size(); begin += kMaxTermCount) {
+    uint64_t used_exponents = 0;
+    for (const Cost cost : costs.subspan(begin, std::min(kMaxTermCount, costs.size() - begin))) {
+      if (cost.key() == 0) continue;
+      const auto [mantissa, exponent] = DecodeMagnitude(cost.key());
+      sums[exponent + kMaxExponent] += static_cast<int64_t>(mantissa) * (cost.key() >> 63 | 1);
+      used_exponents |= uint64_t{1} << (exponent + kMaxExponent);
+    }
+    for (; used_exponents != 0; used_exponents &= used_exponents - 1) {
+      const int index = std::countr_zero(used_exponents);
+      const int64_t sum = std::exchange(sums[index], 0);
+      AddLimbs(MultiplyLimbs(kPowersOfTen[index], std::abs(sum)), sum < 0, limbs_);
+    }
+  }
+}
+
+void TotalCost::Add(const TotalCost& other) {
+  AddLimbs(other.limbs_, /*negates_term=*/false, limbs_);
+}
+
+void TotalCost::Subtract(const TotalCost& other) {
+  AddLimbs(other.limbs_, /*negates_term=*/true, limbs_);
+}
 
 std::string TotalCost::ToString() const {
   Uint256 units;

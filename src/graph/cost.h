@@ -4,6 +4,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -59,6 +60,10 @@ class TotalCost {
 
   void Add(Cost cost);
   void Subtract(Cost cost);
+  // Several times as fast as adding them one by one.
+  void AddAll(std::span<const Cost> costs);
+  void Add(const TotalCost& other);
+  void Subtract(const TotalCost& other);
   // Without exponent or trailing zeros.
   std::string ToString() const;
 

@@ -1,7 +1,8 @@
+#include "http/analysis_handlers.h"
+
 #include "format/fields.h"
 #include "format/json_analysis.h"
 #include "format/json_responses.h"
-#include "http/handlers.h"
 #include "http/site_names.h"
 
 namespace spantree {
@@ -15,67 +16,73 @@ constexpr auto kShortPathQueueTimeout = std::chrono::seconds(3);
 // Like a write, a short path is dropped only after this wait, since its client may still read.
 constexpr auto kShortPathGracePeriod = std::chrono::milliseconds(300);
 
-// Raises max_link_count in steps. Each costs 16 to 60 times as much as the previous one, so it is
-// computed only for a client that is still connected when it gets its permit.
-Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery query,
-                                           ReadPoint point) {
-  const auto call_api = [&](uint64_t max_link_count) {
+// Computes `query` only if its client is still connected when it gets its permit.
+Awaitable<Result<AnalysisResult>> CallWithPathPermit(Connection& connection, AnalysisQuery query,
+                                                     ReadPoint point, bool is_short) {
+  const ServerContext& context = connection.context();
+  PermitQueue& queue = is_short ? *context.short_path_queue : *context.long_path_queue;
+  // A client that has shut down only its writes looks disconnected. An idle node serves it.
+  const bool has_to_wait = !queue.HasFreePermit();
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto acquire_permit = std::bind_front(&PermitQueue::AcquirePermit, &queue);
+  const auto permit = co_await connection.event_loop().AwaitCallback<PermitQueue::Permit>(
+      acquire_permit, start_time + (is_short ? kShortPathQueueTimeout : kLongPathQueueTimeout));
+  const bool is_in_grace_period =
+      is_short && std::chrono::steady_clock::now() < start_time + kShortPathGracePeriod;
+  if (!permit || (has_to_wait && !is_in_grace_period && !connection.IsPeerConnected())) {
+    co_return Error{wire::OVERLOADED,
+                    fmt::format("the node has too many pending paths of over {} links",
+                                is_short ? kMaxForegroundPathLinkCount : kMaxShortPathLinkCount)};
+  }
+  co_return co_await connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, std::move(query),
+                                                        point);
+}
+
+// Raises max_link_count in steps, each of which costs at least 16 times as much as the previous
+// one. It skips the steps below `site_count`. Query is a PathQuery or a ConnectingSubtreeQuery.
+template <class Query>
+Awaitable<Result<AnalysisResult>> FindPaths(Connection& connection, Query query, size_t site_count,
+                                            ReadPoint point) {
+  const std::array<uint64_t, 3> steps = {kMaxForegroundPathLinkCount, kMaxShortPathLinkCount,
+                                         query.max_link_count};
+  Result<AnalysisResult> result = Error{wire::TOO_LARGE};
+  for (const uint64_t max_link_count : steps) {
+    if (result || result.error().code != wire::TOO_LARGE) break;
+    if (max_link_count < site_count) continue;
     query.max_link_count = max_link_count;
-    return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query), point);
-  };
-  Result<AnalysisResult> result = co_await call_api(kMaxForegroundPathLinkCount);
-  while (!result && result.error().code == wire::TOO_LARGE &&
-         query.max_link_count < kMaxPathLinkCount) {
-    const bool is_short = query.max_link_count < kMaxShortPathLinkCount;
-    const ServerContext& context = connection.context();
-    PermitQueue& queue = is_short ? *context.short_path_queue : *context.long_path_queue;
-    // A client that has shut down only its writes looks disconnected. An idle node serves it.
-    const bool has_to_wait = !queue.HasFreePermit();
-    const auto start_time = std::chrono::steady_clock::now();
-    const auto acquire_permit = std::bind_front(&PermitQueue::AcquirePermit, &queue);
-    const auto permit = co_await connection.event_loop().AwaitCallback<PermitQueue::Permit>(
-        acquire_permit, start_time + (is_short ? kShortPathQueueTimeout : kLongPathQueueTimeout));
-    const bool is_in_grace_period =
-        is_short && std::chrono::steady_clock::now() < start_time + kShortPathGracePeriod;
-    if (!permit || (has_to_wait && !is_in_grace_period && !connection.IsPeerConnected())) {
-      co_return Error{wire::OVERLOADED,
-                      fmt::format("the node has too many pending paths of over {} links",
-                                  query.max_link_count)};
-    }
-    result = co_await call_api(is_short ? kMaxShortPathLinkCount : kMaxPathLinkCount);
+    auto call =
+        max_link_count == kMaxForegroundPathLinkCount
+            ? connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query), point)
+            : CallWithPathPermit(connection, query, point,
+                                 /*is_short=*/max_link_count == kMaxShortPathLinkCount);
+    result = co_await std::move(call);
   }
   co_return result;
 }
 
-Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,
-                                              ReadOptions options) {
-  const auto local_version = co_await ResolveLocalVersion(connection, options);
-  if (!local_version) co_return local_version.error();
-  const auto* path = std::get_if<PathQuery>(&query);
-  auto read = path != nullptr
-                  ? FindPath(connection, *path, *local_version)
-                  : connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, *local_version);
-  Result<AnalysisResult> result = co_await std::move(read);
-  const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
-  if (result && has_version) connection.RaiseVersionFloor(result->version);
-  co_return result;
+Awaitable<Result<AnalysisResult>> CallAnalysis(Connection& connection, const AnalysisQuery& query,
+                                               ReadPoint point) {
+  if (const auto* path = std::get_if<PathQuery>(&query)) {
+    return FindPaths(connection, *path, /*site_count=*/2, point);
+  }
+  if (const auto* connecting = std::get_if<ConnectingSubtreeQuery>(&query)) {
+    return FindPaths(connection, *connecting, connecting->sites.size(), point);
+  }
+  if (std::holds_alternative<HeaviestLinksQuery>(query)) {
+    return CallWithPathPermit(connection, query, point, /*is_short=*/false);
+  }
+  return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, point);
 }
 
-HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,
-                             std::function<std::string(const AnalysisResult&)> format_body) {
-  const ReadOptions options = ParseReadOptions(request.target);
-  const auto result = co_await RunAnalysis(connection, std::move(query), options);
-  if (!result) co_return MakeErrorResponse(result.error());
-  const size_t element_count =
-      result->path.links.size() + result->links.size() + result->no_op_versions.size() +
-      result->what_if.change.removed.size() + result->what_if.change.added.size() +
-      result->what_if.no_op_indexes.size();
-  if (const auto error = connection.ReserveBytes(element_count * kBytesPerElement)) {
-    co_return MakeErrorResponse(*error);
-  }
-  auto body = co_await connection.RunWork<std::string>(element_count >= kMinBulkElementCount,
-                                                       [&] { return format_body(*result); });
-  co_return Response{std::move(*body)};
+Awaitable<Error> DescribeAbsentSite(Connection& connection, SiteId site, Version version) {
+  std::vector<SiteId> named_sites;
+  if (MayHaveName(site)) named_sites.push_back(site);
+  const auto names = co_await FetchSiteNames(connection, std::move(named_sites));
+  const std::string_view name = names ? names->FindName(site) : "";
+  co_return Error{
+      wire::NOT_FOUND,
+      fmt::format("site {} does not exist at version {}: no link joins it to another site",
+                  name.empty() ? std::to_string(site.value) : QuoteValue(name), version)};
 }
 
 HandlerResult AnswerSingleLink(Connection& connection, const Request& request,
@@ -87,6 +94,39 @@ HandlerResult AnswerSingleLink(Connection& connection, const Request& request,
 }
 
 }  // namespace
+
+Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,
+                                              ReadOptions options) {
+  const auto point = co_await ResolveLocalVersion(connection, options);
+  if (!point) co_return point.error();
+  Result<AnalysisResult> result = co_await CallAnalysis(connection, query, *point);
+  const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
+  if (result && has_version) connection.RaiseVersionFloor(result->version);
+  if (result && result->absent_site) {
+    co_return co_await DescribeAbsentSite(connection, *result->absent_site, result->version);
+  }
+  co_return result;
+}
+
+HandlerResult AnswerAnalysis(
+    Connection& connection, const Request& request, AnalysisQuery query,
+    std::function<Result<std::string>(const AnalysisResult&)> format_body) {
+  const ReadOptions options = ParseReadOptions(request.target);
+  const auto result = co_await RunAnalysis(connection, std::move(query), options);
+  if (!result) co_return MakeErrorResponse(result.error());
+  const size_t element_count =
+      result->path.links.size() + result->links.size() + result->no_op_versions.size() +
+      result->what_if.change.removed.size() + result->what_if.change.added.size() +
+      result->what_if.no_op_indexes.size() + result->subtrees.size() +
+      result->connecting_subtree.links.size();
+  if (const auto error = connection.ReserveBytes(element_count * kBytesPerElement)) {
+    co_return MakeErrorResponse(*error);
+  }
+  auto body = co_await connection.RunWork<std::string>(element_count >= kMinBulkElementCount,
+                                                       [&] { return format_body(*result); });
+  if (!body) co_return MakeErrorResponse(body.error());
+  co_return Response{std::move(*body)};
+}
 
 HandlerResult HandleWhatIf(Connection& connection, Request& request) {
   const auto scenario = co_await ParseUpdatesBody(connection, request);

@@ -1,9 +1,10 @@
-// The exports of the tree, of the graph and of the links of sites.
+// The exports of the tree, its heaviest links and its components, of the graph, and of the links of
+// sites.
 #include <algorithm>
 
 #include "format/csv_writer.h"
-#include "format/json_analysis.h"
-#include "http/handlers.h"
+#include "format/fields.h"
+#include "http/analysis_handlers.h"
 #include "http/site_names.h"
 
 namespace spantree {
@@ -11,6 +12,14 @@ namespace {
 
 // A Link and its text.
 constexpr size_t kBytesPerLink = 160;
+
+// The CSV form of an export.
+struct RowFormat {
+  std::string_view header;
+  std::string_view count_header_name;
+};
+constexpr RowFormat kLinkRows = {kGraphCsvHeader, "Spantree-Link-Count"};
+constexpr RowFormat kComponentRows = {kComponentsCsvHeader, "Spantree-Site-Count"};
 
 // A later page may have an integer cost.
 GraphCsvWriter::PointMarker SelectPointMarker(const ExportPage& first_page) {
@@ -25,9 +34,10 @@ GraphCsvWriter::PointMarker SelectPointMarker(const ExportPage& first_page) {
 // One pass over the pages of an export, as CSV.
 class ExportReader {
  public:
-  ExportReader(Connection& connection, ExportPage first_page, bool has_names)
+  ExportReader(Connection& connection, ExportPage first_page, RowFormat format, bool has_names)
       : connection_(connection),
         page_(std::move(first_page)),
+        format_(format),
         has_names_(has_names),
         writer_(SelectPointMarker(page_)) {}
 
@@ -43,14 +53,19 @@ class ExportReader {
       if (!page) co_return page.error();
       page_ = std::move(*page);
     } else {
-      text = kGraphCsvHeader;
+      text = format_.header;
     }
     std::vector<SiteId> named_sites;
-    if (has_names_) named_sites = FindNamedSites(page_.links);
+    if (has_names_) {
+      named_sites =
+          page_.links.empty() ? FindNamedSites(page_.components) : FindNamedSites(page_.links);
+    }
     const auto names = co_await FetchSiteNames(connection_, std::move(named_sites));
     if (!names) co_return names.error();
-    co_await connection_.RunWork<bool>(page_.links.size() >= kMinBulkLinkCount, [&] {
+    const size_t row_count = page_.links.size() + page_.components.size();
+    co_await connection_.RunWork<bool>(row_count >= kMinBulkLinkCount, [&] {
       writer_.AppendRows(page_.links, *names, text);
+      AppendComponentCsvRows(page_.components, *names, text);
       return true;
     });
     co_return text;
@@ -59,6 +74,7 @@ class ExportReader {
  private:
   Connection& connection_;
   ExportPage page_;
+  RowFormat format_;
   bool has_names_;
   bool has_read_page_ = false;
   GraphCsvWriter writer_;
@@ -75,24 +91,25 @@ Awaitable<Result<size_t>> MeasureExport(ExportReader reader) {
 }
 
 // Returns whether the export is complete, or an error that precedes the response header.
-Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, bool has_names) {
+Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, RowFormat format,
+                                   bool has_names) {
   // No later page is larger.
-  if (const auto error = connection.ReserveBytes(page.links.size() * kBytesPerLink))
-    co_return *error;
+  const size_t row_count = page.links.size() + page.components.size();
+  if (const auto error = connection.ReserveBytes(row_count * kBytesPerLink)) co_return *error;
   // A proxy or a tunnel may turn a reset into an orderly end, so without chunks only a length
   // reveals a truncated body.
   std::optional<size_t> content_length;
   if (!connection.supports_chunks()) {
-    ExportReader first_pass(connection, page, has_names);
+    ExportReader first_pass(connection, page, format, has_names);
     const Result<size_t> byte_count = co_await MeasureExport(std::move(first_pass));
     if (!byte_count) co_return byte_count.error();
     content_length = *byte_count;
   }
 
-  std::string count_header = fmt::format("Spantree-Link-Count: {}\r\n", page.link_count);
+  std::string count_header = fmt::format("{}: {}\r\n", format.count_header_name, page.link_count);
   bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page.version,
                                                  std::move(count_header), content_length);
-  ExportReader reader(connection, std::move(page), has_names);
+  ExportReader reader(connection, std::move(page), format, has_names);
   for (size_t byte_count = 0; is_open && !reader.IsAtEnd();) {
     const Result<std::string> text = co_await reader.ReadNextPage(/*keeps_view=*/false);
     if (!text) co_return false;
@@ -112,13 +129,16 @@ void CancelExport(ServerContext& context, ExportCursor cursor) {
   });
 }
 
-// The header and the CSV markers depend on the first links, which the slots may still be scanning
-// for.
-Awaitable<Result<ExportPage>> StartLinkExport(Connection& connection, LinkSelection selection,
-                                              ReadPoint point) {
-  auto page =
-      co_await connection.CallApi<ExportPage>(&Api::StartLinkExport, std::move(selection), point);
-  while (page && page->links.empty() && page->next) {
+// Calls the Api's method `start` with `arguments` and the read point, and skips empty pages: the
+// reserved bytes, the header and the CSV markers depend on the first rows. The slots may still be
+// scanning for those, or the replica computing them.
+template <class Start, class... Arguments>
+Awaitable<Result<ExportPage>> ReadFirstPage(Connection& connection, ReadOptions options,
+                                            Start start, Arguments... arguments) {
+  const auto point = co_await ResolveLocalVersion(connection, options);
+  if (!point) co_return point.error();
+  auto page = co_await connection.CallApi<ExportPage>(start, std::move(arguments)..., *point);
+  while (page && page->links.empty() && page->components.empty() && page->next) {
     const ExportCursor cursor = *page->next;
     page = co_await connection.CallApi<ExportPage>(&Api::ContinueExport, cursor);
     if (!page) CancelExport(connection.context(), cursor);
@@ -126,46 +146,79 @@ Awaitable<Result<ExportPage>> StartLinkExport(Connection& connection, LinkSelect
   co_return page;
 }
 
-// Without `selection` it exports the tree.
-HandlerResult ExportLinks(Connection& connection, const Request& request,
-                          std::optional<LinkSelection> selection) {
+Awaitable<Result<ExportPage>> ReadHeaviestLinks(Connection& connection, ReadOptions options,
+                                                uint64_t limit) {
+  if (limit > kMaxHeaviestLinkCount) {
+    co_return Error{wire::TOO_LARGE,
+                    fmt::format("limit {} is more than {}; export the tree instead", limit,
+                                kMaxHeaviestLinkCount)};
+  }
+  auto result = co_await RunAnalysis(connection, HeaviestLinksQuery{limit}, options);
+  if (!result) co_return result.error();
+  const size_t link_count = result->heaviest_links.size();
+  co_return ExportPage{result->version, std::move(result->heaviest_links), std::nullopt,
+                       link_count};
+}
+
+HandlerResult ExportRows(Connection& connection, const Request& request, RowFormat format,
+                         Awaitable<Result<ExportPage>> read_first_page) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
   const bool has_names = request.target.GetFlag("names");
-  const auto local_version =
-      co_await ResolveLocalVersion(connection, ParseReadOptions(request.target));
-  if (!local_version) co_return MakeErrorResponse(local_version.error());
-  auto start = selection ? StartLinkExport(connection, std::move(*selection), *local_version)
-                         : connection.CallApi<ExportPage>(&Api::StartExport, *local_version);
-  Result<ExportPage> page = co_await std::move(start);
+  Result<ExportPage> page = co_await std::move(read_first_page);
   if (!page) co_return MakeErrorResponse(page.error());
   connection.RaiseVersionFloor(page->version);
   const std::optional<ExportCursor> cursor = page->next;
-  const Result<bool> is_complete = co_await SendExport(connection, std::move(*page), has_names);
+  const Result<bool> is_complete =
+      co_await SendExport(connection, std::move(*page), format, has_names);
   if (cursor && !(is_complete && *is_complete)) CancelExport(connection.context(), *cursor);
   if (!is_complete) co_return MakeErrorResponse(is_complete.error());
   co_return std::nullopt;
 }
 
+HandlerResult ExportCandidateLinks(Connection& connection, const Request& request,
+                                   LinkSelection selection) {
+  return ExportRows(connection, request, kLinkRows,
+                    ReadFirstPage(connection, ParseReadOptions(request.target),
+                                  &Api::StartLinkExport, std::move(selection)));
+}
+
 }  // namespace
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
-  return ExportLinks(connection, request, std::nullopt);
+  const ReadOptions options = ParseReadOptions(request.target);
+  const auto order = request.target.FindParameter("order");
+  const auto limit = request.target.FindUnsigned<uint64_t>("limit");
+  if (order && *order != "cost_desc") {
+    throw InputError(fmt::format("order {} is not cost_desc", QuoteValue(*order)));
+  }
+  if (order.has_value() != limit.has_value()) {
+    throw InputError(order ? "order needs a limit" : "limit needs order=cost_desc");
+  }
+  return ExportRows(connection, request, kLinkRows,
+                    limit ? ReadHeaviestLinks(connection, options, *limit)
+                          : ReadFirstPage(connection, options, &Api::StartExport));
+}
+
+HandlerResult HandleComponents(Connection& connection, Request& request) {
+  std::optional<Cost> max_cost;
+  try {
+    if (const auto text = request.target.FindParameter("max_cost")) max_cost = Cost::Parse(*text);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("max_cost: {}", error.what()));
+  }
+  return ExportRows(connection, request, kComponentRows,
+                    ReadFirstPage(connection, ParseReadOptions(request.target),
+                                  &Api::StartComponentExport, max_cost));
 }
 
 HandlerResult HandleGraphExport(Connection& connection, Request& request) {
-  return ExportLinks(connection, request, LinkSelection());
+  return ExportCandidateLinks(connection, request, LinkSelection());
 }
 
 HandlerResult HandleSiteLinks(Connection& connection, Request& request) {
-  const auto parse_sites = [&](SiteResolver& resolver) -> Result<LinkSelection> {
-    std::vector<SiteId> sites = ParseSites(request.body, resolver);
-    if (sites.size() <= kMaxSitesPerQuery) return LinkSelection{std::move(sites)};
-    return Error{wire::TOO_LARGE, DescribeSiteLimit()};
-  };
-  auto selection = co_await ParseWithSiteNames<LinkSelection>(
-      connection, request.body.size() >= kMinBulkBodyBytes, parse_sites);
-  if (!selection) co_return MakeErrorResponse(selection.error());
-  HandlerResult answer = ExportLinks(connection, request, std::move(*selection));
+  auto sites = co_await ParseSitesBody(connection, request);
+  if (!sites) co_return MakeErrorResponse(sites.error());
+  HandlerResult answer = ExportCandidateLinks(connection, request, {std::move(*sites)});
   co_return co_await std::move(answer);
 }
 

@@ -55,7 +55,13 @@ HandlerResult HandleTolerance(Connection& connection, Request& request);
 HandlerResult HandleLinkQueries(Connection& connection, Request& request);
 HandlerResult HandleNoOps(Connection& connection, Request& request);
 
+// subtree_handlers.cc
+HandlerResult HandleSubtree(Connection& connection, Request& request);
+HandlerResult HandleSubtrees(Connection& connection, Request& request);
+HandlerResult HandleConnectingSubtree(Connection& connection, Request& request);
+
 // export_handler.cc
+HandlerResult HandleComponents(Connection& connection, Request& request);
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleGraphExport(Connection& connection, Request& request);
 HandlerResult HandleSiteLinks(Connection& connection, Request& request);

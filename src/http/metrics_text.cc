@@ -61,8 +61,12 @@ class MetricsWriter {
   template <class Value>
   void AddSample(std::string_view name, std::string_view help, const Value& value,
                  std::string_view labels = "") {
+    AddSampleText(name, help, fmt::to_string(+value), labels);
+  }
+  void AddSampleText(std::string_view name, std::string_view help, std::string_view value,
+                     std::string_view labels = "") {
     GetFamily(name, help, name.ends_with("_total") ? "counter" : "gauge") +=
-        fmt::format("spantree_{}{} {}\n", name, FormatLabels(labels), +value);
+        fmt::format("spantree_{}{} {}\n", name, FormatLabels(labels), value);
   }
 
   template <class Count>
@@ -181,7 +185,7 @@ void AddClusterMetrics(const ClusterStatus& status, MetricsWriter& writer) {
 
 std::string FormatMetrics(const HttpCounters& counters, uint64_t change_bytes,
                           const TlsContext& tls, const NodeStatus& node,
-                          const ClusterStatus* cluster) {
+                          const ClusterStatus* cluster, const TreeSummary* tree) {
   MetricsWriter writer;
   AddHttpMetrics(counters, change_bytes, writer);
   writer.AddSample(
@@ -197,6 +201,11 @@ std::string FormatMetrics(const HttpCounters& counters, uint64_t change_bytes,
                         "Time from an update's arrival at this node, as the log leader, until the "
                         "delta of its epoch arrives. Bulk runs are not counted.",
                         node.epoch_lag);
+  }
+  if (tree != nullptr) {
+    writer.AddSampleText("forest_total_cost", "Total cost of the tree.",
+                         tree->total_cost.ToString());
+    writer.AddSample("forest_components", "Components of the graph.", tree->component_count);
   }
   writer.AddSample("cluster_reachable", "1 if the log leader answered during this scrape.",
                    cluster != nullptr);

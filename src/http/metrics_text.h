@@ -10,6 +10,6 @@ namespace spantree {
 // `tls` is null for plain HTTP, and `cluster` if no log leader is reachable.
 std::string FormatMetrics(const HttpCounters& counters, uint64_t change_bytes,
                           const TlsContext& tls, const NodeStatus& node,
-                          const ClusterStatus* cluster);
+                          const ClusterStatus* cluster, const TreeSummary* tree);
 
 }  // namespace spantree

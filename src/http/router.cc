@@ -76,6 +76,26 @@ constexpr auto kRoutes = std::to_array<Route>({
      "/v1/tree/links",
      Access::kRead,
      HandleExport,
+     {"order", "limit", "consistency", "min_version", "at_version", "names"}},
+    {"GET",
+     "/v1/tree/components",
+     Access::kRead,
+     HandleComponents,
+     {"max_cost", "consistency", "min_version", "at_version", "names"}},
+    {"GET",
+     "/v1/tree/links/{link_id}/subtree",
+     Access::kRead,
+     HandleSubtree,
+     {"root_site", "consistency", "min_version", "at_version"}},
+    {"POST",
+     "/v1/tree/subtrees",
+     Access::kRead,
+     HandleSubtrees,
+     {"root_site", "consistency", "min_version", "at_version"}},
+    {"POST",
+     "/v1/tree/connecting-subtree",
+     Access::kRead,
+     HandleConnectingSubtree,
      {"consistency", "min_version", "at_version", "names"}},
     {"GET", "/v1/links", Access::kRead, HandleGraphExport, {"consistency", "min_version", "names"}},
     {"POST",
@@ -148,7 +168,7 @@ bool AcceptsMethod(const Route& route, std::string_view method) {
 
 RequestClass ClassifyRoute(const Route& route) {
   constexpr std::array kStreamHandlers = {HandleExport, HandleGraphExport, HandleSiteLinks,
-                                          HandleWatch};
+                                          HandleComponents, HandleWatch};
   if (std::ranges::count(kStreamHandlers, route.handle) > 0) return RequestClass::kStream;
   return route.access == Access::kWrite ? RequestClass::kWrite : RequestClass::kQuery;
 }

@@ -1,5 +1,6 @@
 #include "http/site_names.h"
 
+#include "format/json_analysis.h"
 #include "format/look_alike_index.h"
 #include "format/unicode_text.h"
 
@@ -25,6 +26,17 @@ Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& conne
         return std::array{
             resolver.ResolveSite("site_a", target.FindParameter("site_a").value_or("")),
             resolver.ResolveSite("site_b", target.FindParameter("site_b").value_or(""))};
+      });
+}
+
+Awaitable<Result<std::vector<SiteId>>> ParseSitesBody(Connection& connection,
+                                                      const Request& request) {
+  return ParseWithSiteNames<std::vector<SiteId>>(
+      connection, request.body.size() >= kMinBulkBodyBytes,
+      [&request](SiteResolver& resolver) -> Result<std::vector<SiteId>> {
+        std::vector<SiteId> sites = ParseSites(request.body, resolver);
+        if (sites.size() <= kMaxSitesPerQuery) return sites;
+        return Error{wire::TOO_LARGE, DescribeSiteLimit()};
       });
 }
 

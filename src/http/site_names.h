@@ -11,6 +11,9 @@ Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vec
 // The parameters site_a and site_b.
 Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& connection,
                                                                const RequestTarget& target);
+// A body {"sites": [{"site"}]} with at most kMaxSitesPerQuery sites.
+Awaitable<Result<std::vector<SiteId>>> ParseSitesBody(Connection& connection,
+                                                      const Request& request);
 // Replaces the site ids in the JSON response of `handler` by their names.
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler);
 

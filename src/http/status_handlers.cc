@@ -89,9 +89,15 @@ HandlerResult HandleMetrics(Connection& connection, Request&) {
   const auto node = co_await connection.CallApi<NodeStatus>(&Api::GetNodeStatus);
   if (!node) co_return MakeErrorResponse(node.error());
   const ServerContext& context = connection.context();
-  co_return Response{.body = FormatMetrics(context.counters, context.change_cache->GetByteCount(),
-                                           context.options.tls, *node, status ? &*status : nullptr),
-                     .content_type = "text/plain; version=0.0.4"};
+  // Only this node's forest replica is asked, so that a scrape never waits for a read.
+  const Query query = TotalQuery{};
+  const auto total = context.try_answer_locally ? context.try_answer_locally({&query, 1}, Version())
+                                                : std::nullopt;
+  const auto* tree = total ? &std::get<TreeSummary>(total->results.at(0)) : nullptr;
+  co_return Response{
+      .body = FormatMetrics(context.counters, context.change_cache->GetByteCount(),
+                            context.options.tls, *node, status ? &*status : nullptr, tree),
+      .content_type = "text/plain; version=0.0.4"};
 }
 
 }  // namespace spantree

@@ -58,6 +58,7 @@ enum class Lane : uint8_t {
   kExport,         // The pages of exports, at the same lower priority.
   kLongPath,       // Tree paths that would delay the work of kQuery, at the same lower priority.
   kTreeSnapshot,   // The copies of tree snapshots, at the same lower priority.
+  kSubtree,        // The sums of subtrees, at the same lower priority.
   kIndex,          // The last epoch's path index or the log's snapshot, at the service's priority.
   kEpoch,          // The stages of an epoch, at the priority of the service.
   kOverlap,        // The stages of the next epoch during that one, at the same priority.

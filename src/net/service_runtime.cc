@@ -43,6 +43,7 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "export", /*is_background=*/true),
              CreateLane(kind, "path", /*is_background=*/true),
              CreateLane(kind, "snapshot", /*is_background=*/true),
+             CreateLane(kind, "subtree", /*is_background=*/true),
              CreateLane(kind, "index"),
              CreateLane(kind, "epoch"),
              CreateLane(kind, "overlap"),

@@ -51,6 +51,10 @@ class JoiningApi : public Joiner, public Api {
                      Callback<std::vector<SnapshotInfo>> callback) override {
     callback(MakeError());
   }
+  void StartComponentExport(std::optional<Cost> /*max_cost*/, ReadPoint /*point*/,
+                            Callback<ExportPage> callback) override {
+    callback(MakeError());
+  }
   void ContinueExport(ExportCursor /*cursor*/, Callback<ExportPage> callback) override {
     callback(MakeError());
   }

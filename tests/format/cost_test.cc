@@ -93,6 +93,27 @@ TEST(TotalCostTest, MatchesArbitraryPrecisionArithmetic) {
   }
 }
 
+TEST(TotalCostTest, AddsSpansAndTotalsLikeSingleCosts) {
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 300; ++round) {
+    // The largest mantissas of one exponent would overflow a 64-bit sum.
+    std::vector<Cost> costs(round, Cost::Parse(round % 2 == 0 ? "9.9999999999999999" : "-9.9"));
+    for (int i = 0; i < round % 50; ++i) costs.push_back(GenerateSample(random).cost);
+    costs.emplace_back();
+    TotalCost expected;
+    for (const Cost cost : costs) expected.Add(cost);
+    TotalCost total;
+    total.AddAll(costs);
+    ASSERT_EQ(total, expected);
+
+    total.Add(expected);
+    for (const Cost cost : costs) total.Subtract(cost);
+    ASSERT_EQ(total, expected);
+    total.Subtract(expected);
+    ASSERT_EQ(total, TotalCost());
+  }
+}
+
 TEST(CostTest, FromDecimalEqualsParsingAtEveryPowerOfTwoAndTen) {
   for (const int64_t base : {2, 10}) {
     for (int64_t power = 1; power < 100'000'000'000'000'000; power *= base) {

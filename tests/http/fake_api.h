@@ -113,6 +113,10 @@ class FakeApi : public Api {
     ContinueExport({}, std::move(callback));
   }
 
+  void StartComponentExport(std::optional<Cost>, ReadPoint,
+                            Callback<ExportPage> callback) override {
+    callback(ExportPage{.version = GetVersion()});
+  }
   // It ignores the selection, apart from recording it.
   void StartLinkExport(const LinkSelection& selection, ReadPoint,
                        Callback<ExportPage> callback) override {

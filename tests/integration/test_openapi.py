@@ -169,6 +169,8 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
                     csv_body = re.sub(r"\n(?=.)", "\nname,", csv_body)
                 for value in list_values(parameter):
                     assert call_route(cluster, route, {name: value}, csv_body)[0] == 200, name
+            elif name in ("order", "limit"):  # Each needs the other.
+                variants.append({"order": "cost_desc", "limit": 1, name: list_values(parameter)[0]})
             elif not parameter.get("required"):
                 variants += [{name: value} for value in list_values(parameter)]
             elif name == "request_id":

@@ -3,8 +3,9 @@
 from ._batching import BatchReader, BatchWriter, PendingResult
 from ._client import Client
 from ._errors import SpantreeError, WriteError
-from ._link_stream import LinkStream
+from ._link_stream import ComponentStream, LinkStream
 from ._model import (
+    ConnectingSubtree,
     Delete,
     InTree,
     InTreeQuery,
@@ -17,7 +18,9 @@ from ._model import (
     Reprice,
     RepricedLink,
     Site,
+    SiteComponent,
     Source,
+    Subtree,
     Tolerance,
     Total,
     TotalQuery,
@@ -33,6 +36,8 @@ __all__ = [
     "BatchReader",
     "BatchWriter",
     "Client",
+    "ComponentStream",
+    "ConnectingSubtree",
     "Delete",
     "InTree",
     "InTreeQuery",
@@ -47,9 +52,11 @@ __all__ = [
     "Reprice",
     "RepricedLink",
     "Site",
+    "SiteComponent",
     "Source",
     "SourceWriter",
     "SpantreeError",
+    "Subtree",
     "Tolerance",
     "Total",
     "TotalQuery",

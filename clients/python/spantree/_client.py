@@ -6,14 +6,14 @@ from . import _model as model
 from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
-from ._link_stream import LinkStream, encode_sites, open_link_stream
+from ._link_stream import ComponentStream, LinkStream, encode_sites, open_stream
 from ._model import Consistency
 from ._reader import Reader, ReadOptions, convert_sites, encode_query
 from ._source_writer import SourceWriter, decode_source, format_source_path
 from ._sources import Columns
 from ._transport import Transport
 from ._updates import EncodedUpdates
-from ._values import Answer, convert_id, encode_json, make_decoder
+from ._values import Answer, convert_id, convert_site, encode_json, format_cost, make_decoder
 from ._writer import MAX_ROWS_PER_REQUEST, Writer, check_unused_ids
 
 
@@ -32,6 +32,13 @@ def _encode_graph(
             "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
         )
     return updates, range(first_id, first_id + (0 if replace else updates.numbered_count))
+
+
+def _encode_link_ids(link_ids: Iterable[int]) -> bytes:
+    if isinstance(link_ids, (str, bytes)) or not isinstance(link_ids, Iterable):
+        raise ValueError(f"link_ids {link_ids!r} is not a collection of ids; pass [{link_ids!r}]")
+    links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
+    return encode_json({"links": links}).encode()
 
 
 class Client:
@@ -277,16 +284,78 @@ class Client:
         consistency: Consistency | None = None,
     ) -> list[model.Tolerance]:
         """Answers for up to 1,000 links at one version."""
-        links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
-        body = encode_json({"links": links}).encode()
         response = self._reader.read_json(
             "/v1/link-queries",
             ReadOptions(min_version, consistency),
-            body,
+            _encode_link_ids(link_ids),
             tolerance="true",
             names=self._reader.names_flag,
         )
         return list(map(make_decoder(model.Tolerance), response["results"]))
+
+    def get_subtree(
+        self,
+        link_id: int,
+        root_site: model.Site,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> model.Subtree:
+        """Returns the size of the part that a tree link separates from `root_site`.
+
+        Raises SpantreeError with the code not_found unless the link is in the tree of `root_site`.
+        """
+        response = self._reader.read_json(
+            f"/v1/tree/links/{convert_id('link_id', link_id)}/subtree",
+            ReadOptions(min_version, consistency),
+            root_site=convert_site("root_site", root_site),
+        )
+        return make_decoder(model.Subtree)(response)
+
+    def get_subtrees(
+        self,
+        link_ids: Iterable[int],
+        root_site: model.Site,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> list[model.Subtree | None]:
+        """Answers for up to 10,000 links at one version; None for one outside that tree."""
+        response = self._reader.read_json(
+            "/v1/tree/subtrees",
+            ReadOptions(min_version, consistency),
+            _encode_link_ids(link_ids),
+            root_site=convert_site("root_site", root_site),
+        )
+        decode_subtree = make_decoder(model.Subtree)
+        return [None if "error" in row else decode_subtree(row) for row in response["results"]]
+
+    def get_heaviest_links(
+        self,
+        limit: int,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> model.Tree:
+        """Returns up to 250,000 tree links, by descending (cost, link_id)."""
+        options = ReadOptions(min_version, consistency)
+        return self._reader.export_tree(
+            options, order="cost_desc", limit=convert_id("limit", limit)
+        )
+
+    def get_connecting_subtree(
+        self,
+        sites: Iterable[model.Site],
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> model.ConnectingSubtree:
+        """Returns the union of the tree paths between up to 100,000 sites; no Steiner tree."""
+        options = ReadOptions(min_version, consistency)
+        body = encode_sites(self._reader, sites)
+        return self._read_links(
+            model.ConnectingSubtree, "/v1/tree/connecting-subtree", options, body=body
+        )
 
     def run_queries(
         self,
@@ -310,7 +379,7 @@ class Client:
     ) -> LinkStream:
         """Streams all links, also those outside the tree, at one version."""
         options = ReadOptions(min_version, consistency)
-        return open_link_stream(self._reader, self._transport, None, options)
+        return open_stream(LinkStream, self._reader, self._transport, "/v1/links", options)
 
     def export_site_links(
         self,
@@ -322,7 +391,28 @@ class Client:
         """Streams the links with an end among up to 100,000 `sites`, at one version."""
         options = ReadOptions(min_version, consistency)
         body = encode_sites(self._reader, sites)
-        return open_link_stream(self._reader, self._transport, body, options)
+        return open_stream(
+            LinkStream, self._reader, self._transport, "/v1/sites/links", options, body
+        )
+
+    def export_components(
+        self,
+        max_cost: model.CostLike | None = None,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> ComponentStream:
+        """Streams each site's component under the links of at most `max_cost`, or under all."""
+        options = ReadOptions(min_version, consistency)
+        parameters: dict[str, Any] = {} if max_cost is None else {"max_cost": format_cost(max_cost)}
+        return open_stream(
+            ComponentStream,
+            self._reader,
+            self._transport,
+            "/v1/tree/components",
+            options,
+            **parameters,
+        )
 
     def watch_tree(
         self, from_version: int | None = None, *, consistency: Consistency | None = None

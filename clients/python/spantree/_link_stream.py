@@ -1,15 +1,22 @@
-"""Candidate links, streamed with bounded memory."""
+"""Candidate links and components, streamed with bounded memory."""
 
 import math
+from abc import ABC, abstractmethod
 from collections.abc import Generator, Iterable, Iterator
 from itertools import chain, islice
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, ClassVar, Generic, TypeVar
 
 from . import _model as model
 from ._errors import RetryableError, SpantreeError
-from ._reader import Reader, ReadOptions, get_export_link_count
+from ._reader import LINK_COUNT_HEADER, Reader, ReadOptions, get_export_row_count
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
-from ._values import convert_site, decode_csv_links, encode_json, replace_site_names
+from ._values import (
+    convert_site,
+    decode_csv_components,
+    decode_csv_links,
+    encode_json,
+    replace_site_names,
+)
 
 _MAX_SITE_COUNT = 100_000
 _BLOCK_BYTES = 1 << 18
@@ -17,14 +24,19 @@ _BLOCK_BYTES = 1 << 18
 _BLOCK_TIMEOUT_S = 30.0
 
 Blocks = Generator[bytes, None, None]
+Row = TypeVar("Row")
+Stream = TypeVar("Stream", bound="_RowStream[Any]")
 
 
-class LinkStream:
-    """The links at `version`, in any order. It can be read once, by one thread.
+class _RowStream(ABC, Generic[Row]):
+    """The rows at `version`, in any order. It can be read once, by one thread.
 
     Reading raises SpantreeError if the stream is cut off. Close it, or use it in a `with`
     statement, unless it is read to its end.
     """
+
+    _COUNT_HEADER: ClassVar[str]
+    _ROW_NAME: ClassVar[str]
 
     def __init__(self, version: int, blocks: Blocks) -> None:
         self.version = version
@@ -32,20 +44,20 @@ class LinkStream:
         self._is_used = False
         self._is_closed = False
 
-    def __enter__(self) -> "LinkStream":
+    def __enter__(self: Stream) -> Stream:
         return self
 
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __iter__(self) -> Iterator[model.Link]:
+    def __iter__(self) -> Iterator[Row]:
         blocks = self._read_blocks()
         _, _, first_rows = next(blocks).partition(b"\n")
         for block in chain([first_rows], blocks):
-            yield from decode_csv_links(block)
+            yield from self._decode_rows(block)
 
     def write_csv(self, output: BinaryIO) -> int:
-        """Writes graph.csv, and returns the link count. It is much faster than iterating.
+        """Writes the CSV, and returns the row count. It is much faster than iterating.
 
         If the stream is cut off, the last line is an error message, which an import refuses.
         """
@@ -65,11 +77,35 @@ class LinkStream:
 
     def _read_blocks(self) -> Iterator[bytes]:
         if self._is_used:
-            raise ValueError("a LinkStream can be read only once; keep list(stream) instead")
+            raise ValueError(
+                f"a {type(self).__name__} can be read only once; keep list(stream) instead"
+            )
         self._is_used = True
         yield from self._blocks
         if self._is_closed:
-            raise ValueError("the LinkStream was closed before its end")
+            raise ValueError(f"the {type(self).__name__} was closed before its end")
+
+    @abstractmethod
+    def _decode_rows(self, block: bytes) -> Iterator[Row]:
+        """`block` has whole rows, each with its line feed, and no header."""
+
+
+class LinkStream(_RowStream[model.Link]):
+    """Links at `version`, in any order. It can be read once, by iteration or as graph.csv."""
+
+    _COUNT_HEADER, _ROW_NAME = LINK_COUNT_HEADER, "links"
+
+    def _decode_rows(self, block: bytes) -> Iterator[model.Link]:
+        return decode_csv_links(block)
+
+
+class ComponentStream(_RowStream[model.SiteComponent]):
+    """The component of each site at `version`, in any order. It can be read once."""
+
+    _COUNT_HEADER, _ROW_NAME = "Spantree-Site-Count", "sites"
+
+    def _decode_rows(self, block: bytes) -> Iterator[model.SiteComponent]:
+        return decode_csv_components(block)
 
 
 def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
@@ -88,34 +124,37 @@ def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
     return encode_rows(replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"]))
 
 
-def _read_whole_lines(response: Any) -> Blocks:
+def _read_whole_lines(response: Any, stream_type: type[Stream]) -> Blocks:
     """read1 raises IncompleteRead if the connection closes before the last chunk.
 
     A proxy may turn that reset into an orderly end, so the lines are counted too.
     """
-    expected_count = get_export_link_count(response.headers)
-    link_count = -1  # The first line is the header.
+    expected_count = get_export_row_count(response.headers, stream_type._COUNT_HEADER)
+    row_count = -1  # The first line is the header.
     rest = b""
     while chunk := response.read1(_BLOCK_BYTES):
         lines, newline, rest = (rest + chunk).rpartition(b"\n")
         if newline:
-            link_count += lines.count(b"\n") + 1
+            row_count += lines.count(b"\n") + 1
             yield lines + newline
-    if rest or link_count != expected_count:
-        message = f"it has {max(link_count, 0)} links, and its Spantree-Link-Count header is"
-        raise RetryableError("unavailable", f"{message} {expected_count}")
+    if rest or row_count != expected_count:
+        raise RetryableError(
+            "unavailable",
+            f"it has {max(row_count, 0)} {stream_type._ROW_NAME}, and its "
+            f"{stream_type._COUNT_HEADER} header is {expected_count}",
+        )
 
 
 def _download_csv(
-    transport: Transport, request: Request, state: RetryState
+    transport: Transport, request: Request, state: RetryState, stream_type: type[Stream]
 ) -> Generator[Any, None, None]:
-    """Yields the headers, then blocks of lines. It retries until the first link has arrived."""
+    """Yields the headers, then blocks of lines. It retries until the first row has arrived."""
     is_started = False
     while True:
         state.attempt_timeout_s = _BLOCK_TIMEOUT_S
         try:
             with transport.open_response(request, state) as response:
-                blocks = _read_whole_lines(response)
+                blocks = _read_whole_lines(response, stream_type)
                 first_block = b""
                 while first_block.count(b"\n") < 2 and (block := next(blocks, b"")):
                     first_block += block
@@ -132,17 +171,19 @@ def _download_csv(
             transport.wait_before_retry(state, error)
 
 
-def open_link_stream(
-    reader: Reader, transport: Transport, body: bytes | None, options: ReadOptions
-) -> LinkStream:
-    """`body` is from encode_sites, or None for the whole graph."""
-
-    def open_stream(request: Request, state: RetryState) -> tuple[Any, int, Blocks]:
-        blocks = _download_csv(transport, request, state)
+def open_stream(
+    stream_type: type[Stream],
+    reader: Reader,
+    transport: Transport,
+    path: str,
+    options: ReadOptions,
+    body: bytes | None = None,
+    **parameters: object,
+) -> Stream:
+    def start_download(request: Request, state: RetryState) -> tuple[Any, int, Blocks]:
+        blocks = _download_csv(transport, request, state, stream_type)
         headers = next(blocks)
         return headers, int(headers["Spantree-Version"]), blocks
 
-    path = "/v1/links" if body is None else "/v1/sites/links"
-    return LinkStream(
-        *reader.read_above_floor(path, {"names": reader.names_flag}, body, options, open_stream)
-    )
+    parameters["names"] = reader.names_flag
+    return stream_type(*reader.read_above_floor(path, parameters, body, options, start_download))

@@ -123,6 +123,32 @@ class Path:
 
 
 @dataclass(slots=True)
+class Subtree:
+    """The part that a tree link separates from a root site, without the link itself."""
+
+    version: int
+    site_count: int
+    total_cost: Decimal
+
+
+@dataclass(slots=True)
+class ConnectingSubtree:
+    """The union of the tree paths between some sites. `links` is ordered by id."""
+
+    version: int
+    component_count: int
+    total_cost: Decimal
+    links: list[Link]
+
+
+class SiteComponent(NamedTuple):
+    """`component` is the site with the lowest id in the component of `site`."""
+
+    site: Site
+    component: Site
+
+
+@dataclass(slots=True)
 class LinkDetails:
     version: int
     link: Link | None

@@ -34,6 +34,7 @@ ParseResponse = Callable[[Any, bytes], tuple[Any, int, Any]]
 # A recovery skips 4 million versions per second since the previous one.
 _MIN_VERSION_GAP = 1_000_000
 _RETENTION_TIMEOUT_S = 2.0
+LINK_COUNT_HEADER = "Spantree-Link-Count"
 
 _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
     "total": make_decoder(model.Total),
@@ -77,19 +78,19 @@ def _parse_json_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
     return headers, response["version"], response
 
 
-def get_export_link_count(headers: Any) -> int:
-    if "Spantree-Link-Count" not in headers:
+def get_export_row_count(headers: Any, count_header: str = LINK_COUNT_HEADER) -> int:
+    if count_header not in headers:
         raise SpantreeError(
             "internal",
-            "the export has no Spantree-Link-Count header, so it may be incomplete; upgrade the "
+            f"the export has no {count_header} header, so it may be incomplete; upgrade the "
             "nodes first, or let the proxy forward that header",
         )
-    return int(headers["Spantree-Link-Count"])
+    return int(headers[count_header])
 
 
 def _parse_export_response(headers: Any, body: bytes) -> tuple[Any, int, bytes]:
     # A proxy may turn a reset into an orderly end. No name contains a line feed.
-    if body.count(b"\n") != 1 + get_export_link_count(headers):
+    if body.count(b"\n") != 1 + get_export_row_count(headers):
         raise http.client.IncompleteRead(body)
     return headers, int(headers["Spantree-Version"]), body
 
@@ -233,9 +234,10 @@ class Reader:
         )
         return make_decoder(model.WhatIf)(response)
 
-    def export_tree(self, options: ReadOptions) -> model.Tree:
+    def export_tree(self, options: ReadOptions, **parameters: object) -> model.Tree:
+        parameters["names"] = self.names_flag
         version, body = self._send_read(
-            "/v1/tree/links", {"names": self.names_flag}, None, options, _parse_export_response
+            "/v1/tree/links", parameters, None, options, _parse_export_response
         )
         rows = csv.reader(io.TextIOWrapper(io.BytesIO(body), "utf-8", newline=""))
         next(rows)

@@ -9,12 +9,12 @@ import unicodedata
 from collections.abc import Callable, Iterable, Iterator
 from decimal import Decimal
 from functools import partial
-from itertools import chain
+from itertools import chain, repeat
 from numbers import Integral, Real
 from operator import itemgetter
 from typing import Any, TypeVar
 
-from ._model import Link, RepricedLink, Site, TreeSummary
+from ._model import Link, RepricedLink, Site, SiteComponent, TreeSummary
 
 Answer = TypeVar("Answer")
 
@@ -145,7 +145,7 @@ def _decode_links(link_type: type[Link | RepricedLink], links: list[dict[str, st
     return list(_decode_columns(link_type, columns, decode_site))
 
 
-def decode_csv_links(block: bytes) -> Iterator[Link]:
+def _split_csv_columns(block: bytes, column_count: int) -> Iterator[list[str]]:
     """`block` has whole rows of an export, each with its line feed, and no header."""
     text = block.decode()
     if '"' in text:
@@ -153,7 +153,16 @@ def decode_csv_links(block: bytes) -> Iterator[Link]:
         fields = list(chain.from_iterable(csv.reader(text.split("\n"))))
     else:
         fields = text.replace("\n", ",").split(",")[:-1]
-    return _decode_columns(Link, (fields[index::4] for index in range(4)), decode_csv_site)
+    return (fields[index::column_count] for index in range(column_count))
+
+
+def decode_csv_links(block: bytes) -> Iterator[Link]:
+    return _decode_columns(Link, _split_csv_columns(block, 4), decode_csv_site)
+
+
+def decode_csv_components(block: bytes) -> Iterator[SiteComponent]:
+    columns = (_decode_sites(texts, decode_csv_site) for texts in _split_csv_columns(block, 2))
+    return map(tuple.__new__, repeat(SiteComponent), zip(*columns))
 
 
 _FIELD_DECODERS: dict[str, Callable[[Any], object]] = {

@@ -25,6 +25,14 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
     request.set_link_ids(EncodeArray(links->link_ids));
     request.set_needs_tolerance(links->needs_tolerance);
+  } else if (const auto* subtrees = std::get_if<SubtreesQuery>(&query)) {
+    request.mutable_subtrees()->set_root_site(subtrees->root_site.value);
+    request.mutable_subtrees()->set_link_ids(EncodeArray(subtrees->link_ids));
+  } else if (const auto* heaviest = std::get_if<HeaviestLinksQuery>(&query)) {
+    request.set_heaviest_link_limit(heaviest->limit);
+  } else if (const auto* connecting = std::get_if<ConnectingSubtreeQuery>(&query)) {
+    request.mutable_connecting_subtree()->set_sites(EncodeArray(connecting->sites));
+    request.mutable_connecting_subtree()->set_max_link_count(connecting->max_link_count);
   } else {
     *request.mutable_no_ops() = GetStructBytes(std::get<NoOpsQuery>(query));
   }
@@ -35,6 +43,15 @@ AnalysisQuery DecodeAnalysisQuery(const wire::AnalysisRequest& request) {
   if (request.has_what_if_updates()) return WhatIfQuery{DecodeUpdates(request.what_if_updates())};
   if (request.has_path()) return DecodeStruct<PathQuery>(request.path());
   if (request.has_no_ops()) return DecodeStruct<NoOpsQuery>(request.no_ops());
+  if (request.has_subtrees()) {
+    return SubtreesQuery{SiteId(request.subtrees().root_site()),
+                         DecodeArray<LinkId>(request.subtrees().link_ids())};
+  }
+  if (request.has_heaviest_link_limit()) return HeaviestLinksQuery{request.heaviest_link_limit()};
+  if (request.has_connecting_subtree()) {
+    return ConnectingSubtreeQuery{DecodeArray<SiteId>(request.connecting_subtree().sites()),
+                                  request.connecting_subtree().max_link_count()};
+  }
   return LinksQuery{DecodeArray<LinkId>(request.link_ids()), request.needs_tolerance()};
 }
 
@@ -51,6 +68,11 @@ wire::AnalysisReply EncodeAnalysisResult(const AnalysisResult& result) {
   }
   reply.set_no_op_versions(EncodeArray(result.no_op_versions));
   reply.set_what_if(EncodeWhatIfResult(result.what_if));
+  reply.set_subtrees(EncodeArray(result.subtrees));
+  reply.set_heaviest_links(EncodeArray(result.heaviest_links));
+  reply.set_connecting_links(EncodeArray(result.connecting_subtree.links));
+  reply.set_connecting_component_count(result.connecting_subtree.component_count);
+  if (result.absent_site) reply.set_absent_site(result.absent_site->value);
   return reply;
 }
 
@@ -63,6 +85,11 @@ AnalysisResult DecodeAnalysisResult(const wire::AnalysisReply& reply) {
         {DecodeLink(encoded.link()), encoded.in_tree(), DecodeLink(encoded.swap_link())});
   }
   result.what_if = DecodeWhatIfResult(reply.what_if());
+  result.subtrees = DecodeArray<Subtree>(reply.subtrees());
+  result.heaviest_links = DecodeArray<Link>(reply.heaviest_links());
+  result.connecting_subtree = {reply.connecting_component_count(),
+                               DecodeArray<Link>(reply.connecting_links())};
+  if (reply.has_absent_site()) result.absent_site = SiteId(reply.absent_site());
   return result;
 }
 

@@ -32,6 +32,9 @@ struct ExportPage {
   std::optional<ExportCursor> next;  // Absent on the last page.
   // Of the whole export. A link export may start with empty pages that lack it.
   uint64_t link_count = 0;
+  // Replaces `links` in an export of components, whose `link_count` counts these rows. Its first
+  // pages are empty, until the replica has computed the components.
+  std::vector<SiteComponent> components;
   // These replace `links` and `link_count` in the pages of a difference.
   TreeDiffHeader diff_header;
   TreeDiffPart diff;
@@ -104,6 +107,9 @@ class Api {
                                Callback<ExportPage> callback) = 0;
   // Exports the difference from the snapshot at `from_version` to the tree at `point`.
   virtual void StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) = 0;
+  // Exports each site's component under the links of at most `max_cost`, or under all links.
+  virtual void StartComponentExport(std::optional<Cost> max_cost, ReadPoint point,
+                                    Callback<ExportPage> callback) = 0;
   virtual void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) = 0;
 
   // Returns the snapshots that the call has created, listed, renewed or released, by version.

@@ -6,6 +6,7 @@
 #include "cluster/codec/slot_query.h"
 #include "cluster/gateway/tree_snapshot_client.h"
 #include "cluster/topology/placement.h"
+#include "graph/analysis.h"
 
 namespace spantree {
 namespace {
@@ -37,9 +38,10 @@ void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
   // A batch of 100,000 queries gets about a second more.
   const Duration allowance =
       may_need_slots ? kSlotLookupTimeout : Timeouts::GetTransferTime(request.queries().size() / 2);
-  // A hedge would repeat the searches for a tolerance or a what-if.
-  const Duration hedge_delay =
-      SearchesSlots(request.analysis()) ? remaining_time : kReplicaTimeout + allowance;
+  // A hedge would repeat the searches for a tolerance, a what-if or a large connecting subtree.
+  const bool is_long = SearchesSlots(request.analysis()) ||
+                       request.analysis().connecting_subtree().max_link_count() > kMaxPathLinkCount;
+  const Duration hedge_delay = is_long ? remaining_time : kReplicaTimeout + allowance;
   const Duration retry_timeout =
       std::min(kRetryTimeoutPerReplicaTimeout * kReplicaTimeout + allowance, remaining_time);
   const bool is_costly = !request.queries().empty() || may_need_slots;

@@ -42,6 +42,8 @@ class Gateway : public Member, public Api {
   void StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) override;
   void CallSnapshots(const SnapshotCall& call,
                      Callback<std::vector<SnapshotInfo>> callback) override;
+  void StartComponentExport(std::optional<Cost> max_cost, ReadPoint point,
+                            Callback<ExportPage> callback) override;
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
   void CallBackup(const wire::BackupRequest& request,

@@ -28,6 +28,7 @@ ExportPage DecodeExportPage(const ForestReply& reply) {
                  DecodeArray<Link>(diff.repriced()),
                  DecodeArray<Link>(diff.repriced_at_old_costs())};
   }
+  page.components = DecodeArray<SiteComponent>(encoded.components());
   if (encoded.has_next())
     page.next = {reply.node, encoded.next().export_id(), encoded.next().offset()};
   return page;
@@ -119,6 +120,14 @@ void Gateway::StartLinkExport(const LinkSelection& selection, ReadPoint point,
 void Gateway::StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) {
   wire::ForestRequest request;
   request.mutable_export_cursor()->set_diff_from_version(from_version.value);
+  ReadForest(std::move(request), point,
+             MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+}
+
+void Gateway::StartComponentExport(std::optional<Cost> max_cost, ReadPoint point,
+                                   Callback<ExportPage> callback) {
+  wire::ForestRequest request = EncodeCursor({});
+  request.mutable_export_cursor()->set_component_max_cost(max_cost.value_or(kVirtualCost).key());
   ReadForest(std::move(request), point,
              MapResult<ForestReply>(std::move(callback), DecodeExportPage));
 }

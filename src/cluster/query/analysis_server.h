@@ -13,7 +13,7 @@ class AnalysisServer {
   AnalysisServer(QueryContext& context, ViewWaiter& views, SlotClient& client)
       : context_(context), views_(views), client_(client) {}
 
-  // `request` has an analysis other than a path.
+  // `request` has an analysis that needs the slots.
   void HandleRequest(const Caller& caller, const wire::ForestRequest& request);
   // Replies with the snapshots from which a link export reads.
   void SelectLinks(const Caller& caller, const wire::ForestRequest& request);

@@ -36,6 +36,10 @@ struct QueryContext {
     *reply.mutable_cluster() = std::move(*answer);
     rpc.Reply(caller, std::move(reply));
   }
+  Error MakeOverloadError(std::string_view load) const {
+    return {wire::OVERLOADED,
+            fmt::format("the forest replica on node {} has {}", runtime.GetAddress().node, load)};
+  }
   void SendSlotRequest(NodeId destination, wire::SlotRequest request) const {
     wire::Message message;
     *message.mutable_cluster()->mutable_slot_request() = std::move(request);

@@ -4,7 +4,8 @@
 //
 // Its thread answers what takes microseconds. The other work runs on lanes of lower priority:
 //   kSecondCompute  batches of queries
-//   kLongPath       long paths
+//   kLongPath       long paths, large connecting subtrees, and the heaviest links
+//   kSubtree        the sums of subtrees
 //   kQueryStep      an origin's steps
 //   kCompute        a relay's merging of outputs
 //   kQuery          lookups in snapshots, short paths, and large changes

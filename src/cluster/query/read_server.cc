@@ -2,7 +2,6 @@
 
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
-#include "forest/tree_path.h"
 #include "graph/array_codec.h"
 
 namespace spantree {
@@ -12,10 +11,8 @@ using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
 constexpr uint64_t kMaxChangesReplyBytes = 1 << 20;
-// The lane finishes either within a gateway's timeout. The bytes are two full batches.
+// The lane finishes these within a gateway's timeout. The bytes are two full batches.
 constexpr uint64_t kMaxPendingQueryBytes = 4 << 20;
-constexpr size_t kMaxLongPathCount = 8;
-constexpr size_t kMaxShortPathCount = 512;
 // A pinned view can keep a whole superseded index in memory.
 constexpr size_t kMaxExportCount = 4;
 constexpr Duration kExportTimeout = 300s;
@@ -25,20 +22,6 @@ constexpr Duration kExportExpiryInterval = 250ms;
 wire::ClusterMessage EncodeAnswers(const ForestView& view, std::span<const Query> queries) {
   wire::ClusterMessage answer;
   *answer.mutable_query_reply() = EncodeQueryResults(view.AnswerQueries(queries));
-  return answer;
-}
-
-Result<wire::ClusterMessage> FindPath(const ForestView& view, const PathQuery& query,
-                                      size_t max_link_count) {
-  std::optional<TreePath> path = FindTreePath(view, query, max_link_count);
-  if (!path) {
-    return Error{wire::TOO_LARGE,
-                 fmt::format("the tree path has more than {} links at version {}; export the tree, "
-                             "or divide the path at the link that path-max returns",
-                             max_link_count, view.GetVersion())};
-  }
-  wire::ClusterMessage answer;
-  *answer.mutable_analysis_reply() = EncodeAnalysisResult({view.GetVersion(), std::move(*path)});
   return answer;
 }
 
@@ -52,15 +35,21 @@ wire::ClusterMessage EncodeChanges(const EpochRange& range) {
   return answer;
 }
 
-wire::ClusterMessage ReadExportPage(const ForestView& view, uint64_t offset,
-                                    size_t max_link_count) {
+// Without `components`, it reads links.
+wire::ClusterMessage ReadExportPage(const ForestView& view, SiteComponents* components,
+                                    uint64_t offset, size_t max_row_count) {
   std::vector<Link> links;
-  const std::optional<uint64_t> next_offset = view.ReadLinks(offset, max_link_count, links);
+  std::vector<SiteComponent> rows;
+  const std::optional<uint64_t> next_offset =
+      components != nullptr ? components->ReadRows(offset, max_row_count, rows)
+                            : view.ReadLinks(offset, max_row_count, links);
   wire::ClusterMessage answer;
   wire::ExportReply& page = *answer.mutable_export_reply();
   page.set_version(view.GetVersion().value);
   page.set_links(EncodeArray(links));
-  page.set_link_count(view.GetSummary().link_count);
+  page.set_components(EncodeArray(rows));
+  const TreeSummary summary = view.GetSummary();
+  page.set_link_count(components != nullptr ? summary.site_count : summary.link_count);
   if (next_offset) page.mutable_next()->set_offset(*next_offset);
   return answer;
 }
@@ -88,13 +77,13 @@ void ForestReadServer::AnswerRequest(const Caller& caller, wire::ForestRequest r
   if (!replica) {
     context_.SendAnswer(caller, replica.error());
   } else if (request.has_export_cursor()) {
-    SendExportPage(caller, replica->view, request.export_cursor());
+    StartExport(caller, replica->view, request.export_cursor());
   } else if (request.has_link_selection()) {
     analysis_server_.SelectLinks(caller, request);
-  } else if (request.analysis().has_path()) {
-    const auto query = std::get<PathQuery>(DecodeAnalysisQuery(request.analysis()));
-    views_.WaitForIndex(replica->view, [this, caller, view = replica->view, query] {
-      AnswerPath(caller, view, query);
+  } else if (TreeAnalysisServer::CanAnswer(request.analysis())) {
+    views_.WaitForIndex(replica->view, [this, caller, view = replica->view,
+                                        query = DecodeAnalysisQuery(request.analysis())]() mutable {
+      tree_analysis_server_.AnswerQuery(caller, view, std::move(query));
     });
   } else if (request.has_analysis()) {
     analysis_server_.HandleRequest(caller, request);
@@ -142,8 +131,8 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
     });
   }
   if (pending_query_bytes_ >= kMaxPendingQueryBytes) {
-    return context_.SendAnswer(caller, MakeOverloadError(fmt::format("{} bytes of pending queries",
-                                                                     pending_query_bytes_)));
+    return context_.SendAnswer(caller, context_.MakeOverloadError(fmt::format(
+                                           "{} bytes of pending queries", pending_query_bytes_)));
   }
   pending_query_bytes_ += byte_count;
   const auto queries = std::make_shared<const std::string>(std::move(*request.mutable_queries()));
@@ -156,29 +145,6 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
           context_.SendAnswer(caller, std::move(answer));
         });
   });
-}
-
-void ForestReadServer::AnswerPath(const Caller& caller, const SharedView& view,
-                                  const PathQuery& query) {
-  auto foreground_answer =
-      FindPath(*view, query, std::min<size_t>(query.max_link_count, kMaxForegroundPathLinkCount));
-  if (foreground_answer || query.max_link_count <= kMaxForegroundPathLinkCount) {
-    return context_.SendAnswer(caller, std::move(foreground_answer));
-  }
-  const bool is_short = query.max_link_count <= kMaxShortPathLinkCount;
-  size_t& path_count = is_short ? short_path_count_ : long_path_count_;
-  if (path_count >= (is_short ? kMaxShortPathCount : kMaxLongPathCount)) {
-    return context_.SendAnswer(caller,
-                               MakeOverloadError(fmt::format("{} pending paths", path_count)));
-  }
-  ++path_count;
-  context_.ComputeOnLane(
-      is_short ? Lane::kQuery : Lane::kLongPath,
-      [view, query] { return FindPath(*view, query, query.max_link_count); },
-      [this, caller, &path_count](Result<wire::ClusterMessage> answer) {
-        --path_count;
-        context_.SendAnswer(caller, std::move(answer));
-      });
 }
 
 void ForestReadServer::SendChanges(const Caller& caller, const PublishedReplica& replica,
@@ -199,18 +165,32 @@ void ForestReadServer::SendChanges(const Caller& caller, const PublishedReplica&
       std::bind_front(&QueryContext::SendAnswer, &context_, caller));
 }
 
-void ForestReadServer::SendExportPage(const Caller& caller, const SharedView& view,
+void ForestReadServer::StartExport(const Caller& caller, const SharedView& view,
+                                   const wire::ForestRequest::ExportCursor& cursor) {
+  if (!cursor.has_component_max_cost()) return SendExportPage(caller, {view}, cursor);
+  const auto memory =
+      std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kRead);
+  if (auto error = memory->TryResize(SiteComponents::EstimateBytes(*view))) {
+    if (!exports_.empty()) EvictLongestIdleExport();
+    return context_.SendAnswer(caller, *std::move(error));
+  }
+  const Cost max_cost = Cost::FromKey(cursor.component_max_cost());
+  SendExportPage(caller, {view, std::make_shared<SiteComponents>(view, max_cost), memory}, cursor);
+}
+
+void ForestReadServer::SendExportPage(const Caller& caller, const ExportSource& source,
                                       const wire::ForestRequest::ExportCursor& cursor) {
-  const size_t max_link_count = context_.node.options.links_per_export_page;
+  const size_t max_row_count = context_.node.options.links_per_export_page;
   context_.ComputeOnLane(
       Lane::kExport,
-      [view, offset = cursor.offset(), max_link_count] {
-        return ReadExportPage(*view, offset, max_link_count);
+      [source, offset = cursor.offset(), max_row_count] {
+        return ReadExportPage(*source.view, source.components.get(), offset, max_row_count);
       },
-      [this, caller, view, known_id = cursor.export_id(),
+      [this, caller, source, known_id = cursor.export_id(),
        keeps_view = cursor.keeps_view()](wire::ClusterMessage answer) {
+        if (source.memory) source.memory->MarkAllocated();
         if (answer.export_reply().has_next()) {
-          const Result<uint64_t> export_id = known_id != 0 ? known_id : PinExport(view);
+          const Result<uint64_t> export_id = known_id != 0 ? known_id : PinExport(source);
           if (!export_id) return context_.SendAnswer(caller, export_id.error());
           answer.mutable_export_reply()->mutable_next()->set_export_id(*export_id);
         } else if (!keeps_view) {
@@ -234,10 +214,10 @@ void ForestReadServer::ContinueExport(const Caller& caller,
                                              context_.runtime.GetAddress().node)});
   }
   entry->second.use_time = context_.runtime.GetTime();
-  SendExportPage(caller, entry->second.view, cursor);
+  SendExportPage(caller, entry->second.source, cursor);
 }
 
-Result<uint64_t> ForestReadServer::PinExport(const SharedView& view) {
+Result<uint64_t> ForestReadServer::PinExport(const ExportSource& source) {
   if (exports_.size() >= kMaxExportCount) EvictLongestIdleExport();
   if (exports_.size() >= kMaxExportCount) {
     return Error{wire::OVERLOADED,
@@ -245,7 +225,7 @@ Result<uint64_t> ForestReadServer::PinExport(const SharedView& view) {
                              context_.runtime.GetAddress().node, kMaxExportCount)};
   }
   const uint64_t export_id = context_.runtime.GetRandom() | 1;
-  exports_[export_id] = {view, context_.runtime.GetTime()};
+  exports_[export_id] = {source, context_.runtime.GetTime()};
   ScheduleExportExpiry();
   return export_id;
 }
@@ -267,15 +247,10 @@ void ForestReadServer::ScheduleExportExpiry() {
     // Otherwise a slow or abandoned export would make the cluster refuse puts.
     const SharedView view = views_.published_view().GetReplica().view;
     std::erase_if(exports_, [&](const auto& entry) {
-      return (!view || !entry.second.view->SharesBaseWith(*view)) && context_.IsMemoryFull();
+      return (!view || !entry.second.source.view->SharesBaseWith(*view)) && context_.IsMemoryFull();
     });
     ScheduleExportExpiry();
   });
-}
-
-Error ForestReadServer::MakeOverloadError(std::string_view load) const {
-  return {wire::OVERLOADED, fmt::format("the forest replica on node {} has {}",
-                                        context_.runtime.GetAddress().node, load)};
 }
 
 }  // namespace spantree

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "cluster/query/analysis_server.h"
+#include "cluster/query/tree_analysis_server.h"
+#include "forest/site_components.h"
 
 namespace spantree {
 
@@ -16,8 +18,13 @@ class ForestReadServer {
  private:
   using SharedView = std::shared_ptr<const ForestView>;
 
-  struct PinnedExport {
+  struct ExportSource {
     SharedView view;
+    std::shared_ptr<SiteComponents> components;  // Used on Lane::kExport. Null for links.
+    std::shared_ptr<MemoryReservation> memory;   // Of `components`.
+  };
+  struct PinnedExport {
+    ExportSource source;
     TimePoint use_time;
   };
 
@@ -27,24 +34,23 @@ class ForestReadServer {
   Result<PublishedReplica> CheckReplica(const wire::ForestRequest& request) const;
   Result<SharedView> GetSnapshot(Version version) const;
   void AnswerQueries(const Caller& caller, const SharedView& view, wire::ForestRequest request);
-  void AnswerPath(const Caller& caller, const SharedView& view, const PathQuery& query);
   void SendChanges(const Caller& caller, const PublishedReplica& replica, Version from_version);
-  void SendExportPage(const Caller& caller, const SharedView& view,
+  void StartExport(const Caller& caller, const SharedView& view,
+                   const wire::ForestRequest::ExportCursor& cursor);
+  void SendExportPage(const Caller& caller, const ExportSource& source,
                       const wire::ForestRequest::ExportCursor& cursor);
   void ContinueExport(const Caller& caller, const wire::ForestRequest::ExportCursor& cursor);
   // Returns the id of the new export.
-  Result<uint64_t> PinExport(const SharedView& view);
+  Result<uint64_t> PinExport(const ExportSource& source);
   void EvictLongestIdleExport();
   void ScheduleExportExpiry();
-  Error MakeOverloadError(std::string_view load) const;
 
   QueryContext& context_;
   ViewWaiter& views_;
   AnalysisServer analysis_server_;
+  TreeAnalysisServer tree_analysis_server_{context_};
   uint64_t waiting_bytes_ = 0;
   uint64_t pending_query_bytes_ = 0;  // On the query lane.
-  size_t short_path_count_ = 0;       // On Lane::kQuery.
-  size_t long_path_count_ = 0;        // On Lane::kLongPath.
   std::map<uint64_t, PinnedExport> exports_;
   bool is_expiry_scheduled_ = false;
 };
