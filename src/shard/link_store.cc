@@ -172,9 +172,10 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
-                               SearchMode mode, const ChangedLinksSink& sink) {
+                               SearchMode mode, const ChangedLinksSink& sink,
+                               size_t preceding_count) {
   policy_.RecordSearch();
-  const NetChanges attempt(tiers_, updates);
+  const NetChanges attempt(tiers_, updates, preceding_count);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {
     if ((change.change == Change::kCheaper || change.change == Change::kNewSites) &&

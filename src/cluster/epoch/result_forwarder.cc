@@ -66,6 +66,11 @@ void ResultForwarder::AddSlotResult(wire::SlotResult result, const CriticalPath&
   covered_slots_.push_back(
       {slot, is_from_secondary,
        is_whole ? std::make_shared<Candidates>() : classified_links_.at(slot)});
+  if (attempt_->IsOverlapped()) {
+    covered_slots_.back().unclassified_links =
+        std::make_shared<const std::string>(std::move(*result.mutable_changed_links()));
+    result.set_part(wire::SlotResult::CERTIFICATE);
+  }
   ClassifyResult(std::move(result), covered_slots_.back().candidates);
 }
 
@@ -82,8 +87,7 @@ void ResultForwarder::ClassifyResult(wire::SlotResult result,
       AppendElements(DecodeList<LabelledLink>(result.certificate()), candidates->crossing);
     }
   };
-  context_.actions.emplace_back(
-      ComputeAction{Computation::kClassify, update_count, std::move(classify_links), nullptr});
+  context_.StartJob(GetLane(), Computation::kClassify, update_count, std::move(classify_links));
 }
 
 void ResultForwarder::AdvanceState() {
@@ -98,7 +102,7 @@ void ResultForwarder::ForwardResults(NodeId coordinator, size_t first_index) {
   is_merging_ = true;
   const auto unsent = std::span(covered_slots_).subspan(first_index);
   context_.StartComputation(
-      Computation::kMerge, attempt_->cuts.links.size(),
+      GetLane(), Computation::kMerge, attempt_->GetCutCount(),
       [attempt = attempt_, slots = std::vector(unsent.begin(), unsent.end())] {
         return MergeResults(*attempt, slots);
       },
@@ -117,10 +121,11 @@ wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
   wire::CellResult result;
   *result.mutable_attempt() = attempt.id;
   Candidates merged;
-  for (const auto& [slot, is_from_secondary, candidates] : slots) {
+  for (const auto& [slot, is_from_secondary, candidates, unclassified_links] : slots) {
     wire::CellResult::Slot& covered = *result.add_slots();
     covered.set_slot(slot.value);
     covered.set_is_from_secondary(is_from_secondary);
+    if (unclassified_links) result.add_changed_links(*unclassified_links);
     AppendElements(candidates->crossing, merged.crossing);
     AppendElements(candidates->light, merged.light);
     AppendElements(candidates->unlabelled_light, merged.unlabelled_light);
