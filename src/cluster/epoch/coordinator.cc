@@ -80,6 +80,13 @@ uint64_t Coordinator::GetUpdateLimit() const {
                   context_.topology.max_epoch_update_count);
 }
 
+// Two overlapping epochs share the memory of one.
+uint64_t Coordinator::GetOverlappedUpdateLimit(uint64_t preceding_count) const {
+  const uint64_t max_count = context_.topology.max_epoch_update_count;
+  return std::min(
+      {GetUpdateLimit(), max_count / 2, max_count - std::min(preceding_count, max_count)});
+}
+
 uint64_t Coordinator::CountWaitingUpdates(Version version) const {
   return context_.forest.history.CountUpdates(version, context_.forest.history.last_version());
 }
@@ -90,6 +97,14 @@ Version Coordinator::ChooseVersion(const ForestView& base) const {
   return context_.forest.history.FindBoundary(base.GetVersion(), GetUpdateLimit());
 }
 
+std::optional<Version> Coordinator::ChooseNextVersion(const wire::AttemptId& id,
+                                                      uint64_t min_count) const {
+  const Version version(id.version());
+  const uint64_t limit = GetOverlappedUpdateLimit(context_.CountUpdates(id));
+  if (limit == 0 || CountWaitingUpdates(version) < min_count) return std::nullopt;
+  return context_.forest.history.FindBoundary(version, limit);
+}
+
 bool Coordinator::MayOverlap() const {
   const ForestState& forest = context_.forest;
   const std::optional<NodeId> last_coordinator =
@@ -98,16 +113,18 @@ bool Coordinator::MayOverlap() const {
          !cell_.FindRequestedVersion();
 }
 
-// A series of overlapped epochs begins with at most half of the backlog, if the rest is another
-// one.
+// A series of overlapped epochs begins with at most half of the backlog, and only if the requests
+// are small enough to leave a second epoch.
 void Coordinator::StartEpoch(const std::shared_ptr<const ForestView>& base, Version version) {
   const uint64_t min_count = context_.options.min_overlapped_epoch_updates;
   const uint64_t half_count = CountWaitingUpdates(base->GetVersion()) / 2;
   if (half_count >= min_count && MayOverlap()) {
-    const Version first_version = context_.forest.history.FindBoundary(
-        base->GetVersion(), std::min(half_count, GetUpdateLimit()));
-    if (2 * CountWaitingUpdates(first_version) >= min_count) {
-      preparation_.emplace().first = MakeAttemptId(*base, first_version);
+    wire::AttemptId id = MakeAttemptId(
+        *base, context_.forest.history.FindBoundary(
+                   base->GetVersion(), std::min(half_count, GetOverlappedUpdateLimit(0))));
+    if (ChooseNextVersion(id, (min_count + 1) / 2)) {
+      const Version first_version(id.version());
+      preparation_.emplace().first = std::move(id);
       return OverlappedPlanner::PrepareFirstSearch(
           context_, base, first_version,
           preparation_->second.Guard([this](std::shared_ptr<OverlappedSearch> search) {
@@ -167,16 +184,14 @@ void Coordinator::AdvanceRound() {
 
 void Coordinator::AdvanceOverlappedRound() {
   OverlappedPlanner& planner = *round_->planner;
-  const Version version(round_->id.version());
-  // The epoch that begins a series has left at least half of the minimum.
   const bool is_first = round_->id.start_version() == round_->id.base_version();
-  if (planner.AcceptsNextSearch() && MayOverlap() &&
-      (is_first || CountWaitingUpdates(version) >= context_.options.min_overlapped_epoch_updates)) {
-    planner.PrepareNextSearch(context_.forest.history.FindBoundary(version, GetUpdateLimit()),
-                              [this](std::shared_ptr<OverlappedSearch> search) {
-                                RecordHedges(*round_);
-                                next_round_ = StartOverlappedRound(std::move(search));
-                              });
+  if (const std::optional<Version> version = ChooseNextVersion(
+          round_->id, is_first ? 1 : context_.options.min_overlapped_epoch_updates);
+      version && planner.AcceptsNextSearch() && MayOverlap()) {
+    planner.PrepareNextSearch(*version, [this](std::shared_ptr<OverlappedSearch> search) {
+      RecordHedges(*round_);
+      next_round_ = StartOverlappedRound(std::move(search));
+    });
   }
   if (!round_->gather.IsComplete()) return;
   std::optional<std::string> payload = planner.AdvancePlan();

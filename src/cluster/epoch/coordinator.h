@@ -62,8 +62,12 @@ class Coordinator {
   };
 
   uint64_t GetUpdateLimit() const;
+  uint64_t GetOverlappedUpdateLimit(uint64_t preceding_count) const;
   uint64_t CountWaitingUpdates(Version version) const;
   Version ChooseVersion(const ForestView& base) const;
+  // The end of an epoch that overlaps that of `id`. Absent if fewer than `min_count` updates wait
+  // for it, or if the epoch of `id` leaves it no memory.
+  std::optional<Version> ChooseNextVersion(const wire::AttemptId& id, uint64_t min_count) const;
   // False while another coordinator competes, or after a failure.
   bool MayOverlap() const;
   void StartEpoch(const std::shared_ptr<const ForestView>& base, Version version);
