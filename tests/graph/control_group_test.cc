@@ -46,5 +46,20 @@ TEST_F(ControlGroupTest, Version1ContainerHasItsGroupAtTheMountPoint) {
   ExpectLimits(4096, 2);
 }
 
+TEST_F(ControlGroupTest, Version1ContainerHasTheMemoryLimitOfAHiddenParent) {
+  WriteFile("proc/self/cgroup", "4:memory:/pods/1/container");
+  WriteFile("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712");
+  WriteFile("sys/fs/cgroup/memory/memory.stat",
+            "cache 12\nhierarchical_memory_limit 8192\nhierarchical_memsw_limit 4096");
+  ExpectLimits(8192, UINT64_MAX);
+}
+
+TEST_F(ControlGroupTest, Version1MountPointMayListItsControllersInAnotherOrder) {
+  WriteFile("proc/self/cgroup", "2:cpuacct,cpu:/node");
+  WriteFile("sys/fs/cgroup/cpu,cpuacct/node/cpu.cfs_period_us", "50000");
+  WriteFile("sys/fs/cgroup/cpu,cpuacct/node/cpu.cfs_quota_us", "150000");
+  ExpectLimits(UINT64_MAX, 3);
+}
+
 }  // namespace
 }  // namespace spantree
