@@ -145,7 +145,12 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
     } else if (has_heartbeat) {
       is_open = co_await connection.WriteChunk("\n");
     }
-    is_open = is_open && connection.IsPeerConnected();
+    if (is_open && !connection.IsPeerConnected()) {
+      // TCP shows no difference between a client that has left and one that still reads.
+      changes = Error{wire::INVALID_ARGUMENT,
+                      "the client has half-closed the connection, which ends a watch"};
+      break;
+    }
     const auto read_changes = [&] { return ReadChanges(connection, version); };
     if (is_open) changes = co_await CallWithRetries<SharedChanges>(connection, read_changes);
   }

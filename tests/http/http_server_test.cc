@@ -250,6 +250,14 @@ TEST_F(HttpServerTest, WatchRetriesAndEndsWithAnErrorLine) {
   EXPECT_THAT(Call("GET /v1/watch?from_version=0"), StartsWith("410"));
 }
 
+TEST_F(HttpServerTest, WatchOfAHalfClosedConnectionEndsWithAnErrorLine) {
+  const auto watch_server = api.StartServer();
+  RawConnection watcher(*watch_server);
+  watcher.SendRequest("GET /v1/watch");
+  watcher.ShutDownWrites();
+  EXPECT_THAT(watcher.Receive(), AllOf(StartsWith("200 {\"error\""), HasSubstr("half-closed")));
+}
+
 TEST_F(HttpServerTest, WatchStartsAtTheCurrentVersionAndStopsRetrying) {
   Call("POST /v1/updates", kGraph);
   api.FailCalls("ReadChanges", wire::UNAVAILABLE, 1);
