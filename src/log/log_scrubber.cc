@@ -8,8 +8,9 @@ namespace {
 
 constexpr uint64_t kStepBytes = 1 << 20;
 
-void VerifyWholeFile(FileSystem& files, const std::string& name) {
+void VerifyWholeFile(FileSystem& files, const std::string& name, bool must_exist) {
   const std::shared_ptr<File> file = files.OpenFile(name);
+  if (!file && must_exist) throw CorruptionError(fmt::format("{} is missing", name));
   if (file && !DecodeFile(file->Read(0, file->GetSize()))) {
     throw CorruptionError(fmt::format("{} has a wrong checksum", name));
   }
@@ -59,8 +60,14 @@ Scrubber::Step LogScrubber::CreateStep() {
   const LogIndex first_index = std::max(last_step_index_, log_.GetSnapshotIndex()) + 1;
   if (first_index > log_.durable_index()) {
     last_step_index_ = 0;
-    return [&files] {
-      for (const char* name : {kTermFileName, kSnapshotFileName}) VerifyWholeFile(files, name);
+    // A term is stored before its entries.
+    const bool has_term = log_.durable_index() > 0;
+    const bool has_snapshot = log_.GetSnapshotIndex() > 0 && !log_.GetWriteBatch().snapshot;
+    return [&files, has_term, has_snapshot] {
+      VerifyWholeFile(files, kTermFileName, has_term);
+      // The end of a repair renames its snapshot, possibly during this step.
+      const bool is_repairing = files.OpenFile(kRepairSnapshotFileName) != nullptr;
+      VerifyWholeFile(files, kSnapshotFileName, has_snapshot && !is_repairing);
       return std::nullopt;
     };
   }

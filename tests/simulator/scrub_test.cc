@@ -54,6 +54,21 @@ TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
   }
 }
 
+TEST(ScrubTest, LogMemberRestoresADeletedTermOrSnapshotFile) {
+  for (const char* name : {kTermFileName, kSnapshotFileName}) {
+    Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
+    scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+    scenario.world().RunFor(5s);
+    const auto files = scenario.GetMachine(1).disk().OpenDirectory(ServiceKind::kLog);
+    ASSERT_TRUE(files->OpenFile(name));
+    files->RemoveFile(name);
+    scenario.world().RunFor(6s);
+    ASSERT_TRUE(files->OpenFile(name)) << name;
+    EXPECT_TRUE(AreFilesIntact(scenario, {1, ServiceKind::kLog})) << name;
+    scenario.client().history().CheckNothingLost();
+  }
+}
+
 TEST(ScrubTest, CorruptLogMemberKeepsVotingWhileItIsNeeded) {
   Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
   scenario.GetMachine(2).Crash();
