@@ -110,7 +110,7 @@ TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
       ReplicaCondition condition;
       condition.is_failed = address.node == 0;
       condition.is_healthy = !condition.is_failed;
-      condition.free_memory_bytes = 400;
+      condition.free_memory_bytes = 600;
       return condition;
     });
     EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), shard_memory_bytes == 1600);
@@ -120,7 +120,7 @@ TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
 TEST(PlanReplicaSetsTest, ForestSubstituteNeedsTheReserveForAnEpoch) {
   // The free memory that a shard node reports excludes its own reserve.
   constexpr uint64_t kShardBytes = GetEpochReserveBytes(ServiceKind::kShard, uint64_t{4} << 30);
-  for (const uint64_t free_mebibytes : {1100, 1200}) {
+  for (const uint64_t free_mebibytes : {1250, 1300}) {
     wire::Placement placement;
     for (const bool is_forest : {true, true, false}) {
       wire::NodeInfo& node = *placement.add_nodes();
@@ -135,8 +135,90 @@ TEST(PlanReplicaSetsTest, ForestSubstituteNeedsTheReserveForAnEpoch) {
                               .free_memory_bytes = (free_mebibytes << 20) - kShardBytes,
                               .memory_bytes = 1000 << 20};
     });
-    EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), free_mebibytes == 1200);
+    EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), free_mebibytes == 1300);
   }
+}
+
+// Nodes 0 to 2 have both slots, and node 0 has failed. The shard node 3 and the forest node 4 can
+// take its replicas, of 1,000 MiB each.
+class SlotSubstituteTest : public testing::Test {
+ protected:
+  SlotSubstituteTest() {
+    for (NodeId id = 0; id < 5; ++id) {
+      wire::NodeInfo& node = *placement.add_nodes();
+      node.set_id(id);
+      SetRoles(node, {.forest = id == 4, .shard = id != 4});
+      node.set_memory_bytes(uint64_t{8} << 30);
+    }
+    placement.set_next_node_id(5);
+    *placement.add_slots() = *placement.add_slots() = MakeReplicaSet({0, 1, 2});
+  }
+
+  void PlanSets() {
+    PlanReplicaSets(placement, [this](Address address, Slot slot) {
+      const bool has_replica = loaded_nodes.contains(address.node) &&
+                               FindReplica(FindSlotReplicas(placement, slot), address.node);
+      return ReplicaCondition{.is_failed = address.node == 0,
+                              .is_healthy = address.node != 0,
+                              .free_memory_bytes = free_mebibytes[address.node] << 20,
+                              .has_replica = has_replica,
+                              .memory_bytes = has_replica ? uint64_t{1000} << 20 : 0};
+    });
+  }
+  int CountSlots(NodeId node) const {
+    return std::ranges::count_if(placement.slots(), [node](const wire::ReplicaSet& replicas) {
+      return FindReplica(replicas, node).has_value();
+    });
+  }
+
+  wire::Placement placement;
+  std::map<NodeId, uint64_t> free_mebibytes;
+  std::set<NodeId> loaded_nodes = {1, 2};
+};
+
+TEST_F(SlotSubstituteTest, ReplicaThatIsNotLoadedYetKeepsItsMemoryInLaterPlans) {
+  free_mebibytes = {{3, 1500}, {4, 1500}};
+  for (int index = 0; index < 3; ++index) {
+    PlanSets();
+    EXPECT_EQ(CountSlots(3), 1);
+    EXPECT_EQ(CountSlots(4), 1);
+  }
+}
+
+TEST_F(SlotSubstituteTest, PrefersANodeThatKeepsMemoryForPuts) {
+  free_mebibytes = {{3, 1150}, {4, 3000}};
+  PlanSets();
+  EXPECT_EQ(CountSlots(4), 2);
+}
+
+TEST_F(SlotSubstituteTest, NodeThatTheReplicaWouldFillIsNoSubstitute) {
+  free_mebibytes = {{3, 1050}, {4, 1150}};
+  PlanSets();
+  EXPECT_EQ(CountSlots(3), 0);
+  EXPECT_EQ(CountSlots(4), 1);
+}
+
+TEST_F(SlotSubstituteTest, MovesOnlyOffAFullNode) {
+  free_mebibytes = {{3, 3000}, {4, 1500}};
+  PlanSets();
+  loaded_nodes.insert(3);
+  free_mebibytes[3] = 1;
+  PlanSets();
+  ASSERT_EQ(CountSlots(3), 2);
+  EXPECT_EQ(CountSlots(4), 0);
+
+  free_mebibytes[3] = 0;
+  PlanSets();
+  EXPECT_EQ(CountSlots(4), 1);
+  loaded_nodes.insert(4);
+  free_mebibytes[4] = 500;
+  PlanSets();
+  EXPECT_EQ(CountSlots(3), 1);
+
+  free_mebibytes[3] = 1000;
+  PlanSets();
+  EXPECT_EQ(CountSlots(3), 1);
+  EXPECT_EQ(CountSlots(4), 1);
 }
 
 class PlanReplicaSetTest : public testing::Test {

@@ -63,6 +63,28 @@ int GetMinSlotReplicaCount(const wire::Placement& placement, Slot slot,
   return 2 * voter_count >= members.voters_size() ? kReplicaCount - 1 : kReplicaCount;
 }
 
+// The memory of the assigned replicas that their nodes' reports do not include yet, by NodeId.
+std::vector<uint64_t> SumUnloadedBytesByNode(const wire::Placement& placement,
+                                             const ConditionSource& get_condition) {
+  std::vector<uint64_t> unloaded_bytes(placement.next_node_id());
+  VisitReplicaSets(
+      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+        const uint64_t byte_count = GetReplicaBytes(replicas, service, slot, get_condition);
+        for (const NodeId node : replicas.nodes()) {
+          const ReplicaCondition condition = get_condition({node, service}, slot);
+          if (condition.has_replica) continue;
+          unloaded_bytes[node] += byte_count - std::min(byte_count, condition.memory_bytes);
+        }
+      });
+  return unloaded_bytes;
+}
+
+// What a substitute must keep free, for its caches and for puts. Otherwise the repair would make it
+// full, which refuses all puts at once. A home node gets its replica back without it.
+uint64_t GetHeadroomBytes(const wire::NodeInfo& node) {
+  return std::min(node.memory_bytes() / 10, kMaxRequestMemoryBytes);
+}
+
 }  // namespace
 
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node) {
@@ -126,7 +148,8 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
     if (is_eligible(node)) next.add_nodes(node);
   }
   const auto is_substitute = [&](NodeId node) {
-    return is_eligible(node) && !get_condition(node).is_last_resort;
+    const NodeCondition condition = get_condition(node);
+    return is_eligible(node) && !condition.is_last_resort && !condition.lacks_headroom;
   };
   const auto is_loaded = [&](NodeId node) {
     return FindReplica(current, node) && get_condition(node).has_replica;
@@ -151,8 +174,9 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
     for (const NodeId node : next.nodes()) zones.insert(get_condition(node).zone);
     next.add_nodes(std::ranges::min(eligible, {}, [&](NodeId node) {
       const NodeCondition condition = get_condition(node);
-      return std::tuple(zones.count(condition.zone), condition.is_last_resort,
-                        !FindReplica(current, node), condition.replica_count);
+      return std::tuple(zones.count(condition.zone), condition.lacks_headroom,
+                        condition.is_last_resort, !FindReplica(current, node),
+                        condition.replica_count);
     }));
   }
 
@@ -239,8 +263,7 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   }
   const std::vector<NodeId> forest_substitutes = FindForestSubstitutes(placement);
   const std::vector<NodeId> slot_substitutes = FindSlotSubstitutes(placement);
-  // The memory of replicas that have been assigned, but are not in their node's report yet.
-  std::vector<uint64_t> reserved_bytes(placement.next_node_id());
+  std::vector<uint64_t> reserved_bytes = SumUnloadedBytesByNode(placement, get_condition);
 
   const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
     const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
@@ -264,8 +287,13 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
         const size_t replica_count = replica_counts[node] + !FindReplica(current, node);
         return condition.proven_capacity.CanHoldReplicas(has_forest, replica_count - has_forest);
       };
-      const bool has_memory = free_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes ||
-                              has_proven_capacity();
+      const uint64_t needed_bytes = reserved_bytes[node] + required_bytes + epoch_bytes +
+                                    (is_home ? 0 : GetHeadroomBytes(info));
+      const bool has_memory = free_bytes >= needed_bytes || has_proven_capacity();
+      // A substitute moves only off a full node, so that it does not alternate between two.
+      const bool lacks_headroom = FindReplica(current, node)
+                                      ? condition.has_replica && condition.free_memory_bytes == 0
+                                      : free_bytes < needed_bytes + required_bytes / 4;
       // A substitute that has lost its role is replaced like a failed one.
       const bool must_leave =
           !is_home && !has_shard_role && !(service == ServiceKind::kShard && GetRoles(info).forest);
@@ -274,6 +302,7 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
                            condition.has_replica,
                            replica_counts[node],
                            !has_shard_role,
+                           lacks_headroom,
                            info.zone()};
     };
     wire::ReplicaSet planned =

@@ -39,6 +39,8 @@ struct NodeCondition {
   bool has_replica = false;      // Serves this replica, and has a usable checkpoint.
   size_t replica_count = 0;      // Over all replica sets.
   bool is_last_resort = false;   // A substitute only while no other candidate is as suitable.
+  // Like is_last_resort, and decides before it: with the replica, the node is full or nearly so.
+  bool lacks_headroom = false;
   std::string_view zone;
 };
 
