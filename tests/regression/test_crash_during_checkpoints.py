@@ -3,7 +3,6 @@
 import subprocess
 
 from fault_cluster import make_put, poll_until, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 ROW_COUNT = 300_000
 
@@ -46,7 +45,6 @@ def test_import_continues_after_a_full_bulk_run(make_cluster, tmp_path):
     import_during_crashes(cluster, {4}, tmp_path)
 
 
-@mark_known_issue("a crash loop ends only half a timeout after the last boot", is_strict=False)
 def test_repaired_nodes_replace_the_last_forest_replica_promptly(make_cluster, tmp_path):
     flags = ["--replacement-timeout", 20, "--checkpoint-interval", 1000]
     cluster = make_cluster(4, flags=[*flags, "--max-bulk-run-updates", 200_000], uses_proxy=False)
@@ -54,4 +52,4 @@ def test_repaired_nodes_replace_the_last_forest_replica_promptly(make_cluster, t
     import_during_crashes(cluster, {1, 2}, tmp_path)
     cluster.kill_nodes([3])
     is_accepted = poll_until(lambda: cluster.send_updates(0, make_put(1, 1, 2, 1))[0] == 200, 5)
-    check_promise(is_accepted, "no write succeeded within 5 s")
+    assert is_accepted, "no write succeeded within 5 s"

@@ -33,6 +33,11 @@ bool IsRestoring(const LogService& log) {
   return bounds.last_version < bounds.restored_version;
 }
 
+const wire::ReplicaSet& GetReplicaSet(const wire::Placement& placement, ServiceKind service,
+                                      Slot slot) {
+  return service == ServiceKind::kForest ? placement.forest() : FindSlotReplicas(placement, slot);
+}
+
 }  // namespace
 
 Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
@@ -341,10 +346,7 @@ bool Controller::IsStalledForTimeout(Address address, const wire::ReplicaReport&
 // A set whose members have all failed keeps them all, even the dead ones. So a reachable replica
 // counts only if another works, and one that still serves only after the dead ones have left.
 bool Controller::CanReplaceReplica(Address address, Slot slot, bool is_serving) const {
-  const wire::Placement& placement = reports_.placement();
-  const wire::ReplicaSet& replicas = address.service == ServiceKind::kForest
-                                         ? placement.forest()
-                                         : FindSlotReplicas(placement, slot);
+  const wire::ReplicaSet& replicas = GetReplicaSet(reports_.placement(), address.service, slot);
   const RestartMonitor& restarts = reports_.services().at(address).restarts;
   bool has_working_peer = false;
   bool has_dead_peer = false;
@@ -362,6 +364,13 @@ bool Controller::CanReplaceReplica(Address address, Slot slot, bool is_serving) 
   return has_working_peer && !(has_dead_peer && is_serving);
 }
 
+bool Controller::AreAllReplicasUnreachable(ServiceKind service, Slot slot) const {
+  const auto& nodes = GetReplicaSet(reports_.placement(), service, slot).nodes();
+  return !nodes.empty() && std::ranges::none_of(nodes, [&](NodeId node) {
+    return reports_.AwaitsFirstReport({node, service}) || reports_.IsNodeReachable({node, service});
+  });
+}
+
 ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const auto entry = reports_.services().find(address);
   if (entry == reports_.services().end()) return {};
@@ -374,9 +383,11 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
                                  : HasTimedOut(address);
   const bool is_failed =
       has_timed_out || (is_in_crash_loop && CanReplaceReplica(address, slot, /*is_serving=*/false));
+  // A node whose fault may have been repaired is better than none.
+  const bool has_recent_fault = state.report.has_recent_stall() || is_in_crash_loop;
   return {.is_failed = is_failed,
-          .is_healthy =
-              reports_.IsHealthy(state) && !state.report.has_recent_stall() && !is_in_crash_loop,
+          .is_healthy = reports_.IsHealthy(state) &&
+                        (!has_recent_fault || AreAllReplicasUnreachable(address.service, slot)),
           .is_stalled = reports_.IsReachable(state) &&
                         (state.has_stalled_replica || state.report.has_storage_failure() ||
                          state.report.has_recent_stall()),

@@ -41,6 +41,7 @@ class Controller {
   bool HasTimedOut(Address address) const;
   // For a replica that is in the report of a reachable service.
   bool IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const;
+  bool AreAllReplicasUnreachable(ServiceKind service, Slot slot) const;
   bool CanReplaceReplica(Address address, Slot slot, bool is_serving) const;
   void TruncateLog();
   void UpdateLeavingNodes();
