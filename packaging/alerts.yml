@@ -64,6 +64,10 @@ groups:
         expr: spantree_forest_has_storage_failure == 1 or spantree_shard_has_storage_failure == 1
         labels: {severity: warning}
         annotations: {summary: "A node cannot store a checkpoint, so the log is not truncated."}
+      - alert: SpantreeNodeStateNotStored
+        expr: spantree_node_has_storage_failure == 1
+        labels: {severity: warning}
+        annotations: {summary: "A node cannot store its map or its history; check its disk."}
       - alert: SpantreeCertificateExpiring
         expr: spantree_node_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

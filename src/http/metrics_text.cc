@@ -21,6 +21,7 @@ struct ServiceMetric {
 constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"gateway", "resident_bytes", "Resident memory of the process."},
     {"gateway", "peak_resident_bytes", "Highest resident memory of the process."},
+    {"gateway", "has_storage_failure", "1 if the node cannot store its map or its history."},
     {"gateway", "memory_limit_bytes", "Memory that the process may use."},
     {"gateway", "free_disk_bytes", "Free space in the data directory."},
     {"gateway", "reserved_disk_bytes", "Free space below which a log member's disk is full."},

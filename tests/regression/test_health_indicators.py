@@ -27,3 +27,25 @@ def test_founder_of_a_grown_cluster_is_rebuilt_once_the_new_nodes_are_ready(make
     wait_for_result(lambda: cluster.are_nodes_ready([0]), "node 0 is rebuilt")
     for link_id in range(1, LINK_COUNT + 1):
         assert cluster.fetch_json(0, f"/v1/links/{link_id}")["link"]["cost"] == str(link_id)
+
+
+def test_node_that_cannot_store_its_history_makes_the_cluster_unhealthy(make_cluster, tmp_path):
+    cluster = make_cluster(3, uses_proxy=False)
+    failing_path = tmp_path / "failing"
+    cluster.set_library_faults(2, FAIL_FSYNC_PATH=failing_path)
+    cluster.start_and_wait(range(3))
+    wait_for_result(lambda: cluster.fetch_json(0, "/v1/status")["healthy"], "it is healthy")
+
+    failing_path.symlink_to(cluster.get_data_directory(2) / "gateway")
+    cluster.put_link(0, 1)
+    expected_problem = "node 2 cannot write the files in its directory gateway; check its disk"
+    wait_for_result(
+        lambda: expected_problem in cluster.fetch_json(0, "/v1/status")["problems"],
+        "the status names the failure",
+    )
+    assert not cluster.fetch_json(0, "/v1/status")["healthy"]
+    assert "spantree_node_has_storage_failure 1" in str(cluster.send_request(2, "/metrics"))
+
+    failing_path.unlink()
+    wait_for_result(lambda: cluster.fetch_json(0, "/v1/status")["healthy"], "it is healthy again")
+    assert cluster.fetch_json(0, "/v1/status")["problems"] == []

@@ -154,7 +154,8 @@ void Controller::RefreshHealth() {
 
 Controller::Health Controller::ComputeHealth() const {
   Health health{.time = rpc_.runtime().GetTime(),
-                .is_healthy = HasAllHomeNodes(reports_.placement())};
+                .is_healthy = HasAllHomeNodes(reports_.placement()) &&
+                              reports_.ListNodesWithGatewayFailure().empty()};
   // A slot's last report may be older than the bulk run that makes it reload.
   const uint64_t min_slot_version = log_.GetStatus().min_slot_version.value;
   const auto check_replicas = [&](const wire::ReplicaSet& replicas, ServiceKind service,

@@ -41,6 +41,7 @@ void MembershipStore::StoreChanges() {
       },
       [=, this](const Result<std::monostate>& result) {
         is_storing_ = false;
+        has_failed_state_write_ = !result;
         if (!result) return LogWriteFailure(result.error());
         stored_placement_ = placement;
         stored_history_ = history;
@@ -65,7 +66,8 @@ void MembershipStore::ConfirmRemoval() {
 
 void MembershipStore::StoreOutages() {
   const std::string outages = context_.status.GetOutages();
-  if (outages == stored_outages_ || std::exchange(is_storing_outages_, true)) return;
+  if (outages == stored_outages_ && !has_failed_outage_write_) return;
+  if (std::exchange(is_storing_outages_, true)) return;
   RunDiskTask<std::monostate>(
       member_.runtime(), wire::DISK_FULL,
       [outages, &files = member_.runtime().GetFileSystem()] {
@@ -74,6 +76,7 @@ void MembershipStore::StoreOutages() {
       },
       [this, outages](const Result<std::monostate>& result) {
         is_storing_outages_ = false;
+        has_failed_outage_write_ = !result;
         if (!result) return LogWriteFailure(result.error());
         stored_outages_ = outages;
       });
@@ -102,7 +105,13 @@ void MembershipStore::ConfirmWitness() {
   }
 }
 
+bool MembershipStore::HasStorageFailure() const {
+  return has_failed_state_write_ || has_failed_outage_write_ ||
+         member_.runtime().GetFileSystem().GetActivity().IsStalled();
+}
+
 void MembershipStore::FillReport(wire::ServiceReport& report) const {
+  report.set_has_storage_failure(HasStorageFailure());
   // The indexes of a replaced history say nothing about the current one.
   if (!stored_placement_ || stored_reset_count_ != context_.witness.reset_count()) return;
   wire::StoredEvidence& evidence = *report.mutable_stored_evidence();

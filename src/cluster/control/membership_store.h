@@ -24,6 +24,8 @@ class MembershipStore {
     return context_.witness.is_confirmed() && stored_placement_ != context_.map.GetPlacement();
   }
   bool is_confirming_removal() const { return is_confirming_removal_; }
+  // The last write of a file has failed, or has not returned for a long time.
+  bool HasStorageFailure() const;
   void FillReport(wire::ServiceReport& report) const;
 
  private:
@@ -41,9 +43,11 @@ class MembershipStore {
   wire::History stored_history_;
   uint64_t stored_reset_count_ = 0;
   bool is_storing_ = false;
+  bool has_failed_state_write_ = false;
   bool is_confirming_removal_ = false;
   std::string stored_outages_ = context_.status.GetOutages();
   bool is_storing_outages_ = false;
+  bool has_failed_outage_write_ = false;
   TimePoint next_warning_time_;
 };
 

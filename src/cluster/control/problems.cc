@@ -13,6 +13,9 @@ std::string_view DescribeFault(const ReportTable::ServiceState& state) {
   if (state.has_stalled_replica || state.report.has_recent_stall()) {
     return "has not caught up in time; check its disk, its network and its messages";
   }
+  if (state.report.is_memory_full() && !state.report.replicas().empty()) {
+    return "is full, so puts are refused; give that node more memory, or add shard nodes";
+  }
   return "";
 }
 
@@ -42,6 +45,10 @@ void AppendNodeProblems(const ReportTable& reports, std::vector<std::string>& pr
     problems.push_back(fmt::format(
         "node {} has a superseded history; save its data directory, empty it and restart the node",
         node));
+  }
+  for (const NodeId node : reports.ListNodesWithGatewayFailure()) {
+    problems.push_back(fmt::format(
+        "node {} cannot write the files in its directory gateway; check its disk", node));
   }
   for (const auto& [address, state] : reports.services()) {
     const std::string_view fault = DescribeFault(state);

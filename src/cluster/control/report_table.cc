@@ -46,6 +46,7 @@ void ReportTable::StartTerm(uint64_t term) {
   batch_times_.clear();
   node_report_times_.clear();
   superseded_times_.clear();
+  failed_gateways_.clear();
 }
 
 void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& placement) {
@@ -80,7 +81,12 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const Clus
     for (const NodeId node : report.superseded_nodes()) {
       if (FindNode(*placement_, node)) superseded_times_[node] = now;
     }
-    const auto entry = services_.find({report.node(), static_cast<ServiceKind>(report.service())});
+    const auto service = static_cast<ServiceKind>(report.service());
+    if (service == ServiceKind::kGateway) {
+      failed_gateways_.erase(report.node());
+      if (report.has_storage_failure()) failed_gateways_.insert(report.node());
+    }
+    const auto entry = services_.find({report.node(), service});
     if (entry == services_.end()) continue;
     ServiceState& state = entry->second;
     state.hub = report.node() == sender ? std::nullopt : std::optional(sender);
@@ -134,6 +140,14 @@ std::vector<NodeId> ReportTable::ListSupersededNodes() const {
       nodes.push_back(node);
     }
   }
+  return nodes;
+}
+
+std::vector<NodeId> ReportTable::ListNodesWithGatewayFailure() const {
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(failed_gateways_, std::back_inserter(nodes), [this](NodeId node) {
+    return FindNode(*placement_, node) && IsNodeReachable({node, ServiceKind::kGateway});
+  });
   return nodes;
 }
 

@@ -59,6 +59,8 @@ class ReportTable {
   bool IsNodeReachable(Address address) const;
   // The nodes that do not report, and whose history is superseded according to a recent report.
   std::vector<NodeId> ListSupersededNodes() const;
+  // The reachable nodes whose gateway cannot store its files.
+  std::vector<NodeId> ListNodesWithGatewayFailure() const;
   // Null unless the service's last report has this replica.
   const wire::ReplicaReport* FindReport(Address address, Slot slot) const;
   // The same, but also null if that report may predate this term or the placement: the service
@@ -98,6 +100,7 @@ class ReportTable {
   std::map<NodeId, TimePoint> batch_times_;        // Of each hub's last batch.
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
   std::map<NodeId, TimePoint> superseded_times_;   // Of the last report that named each node.
+  std::set<NodeId> failed_gateways_;               // Their last report has a storage failure.
 };
 
 }  // namespace spantree

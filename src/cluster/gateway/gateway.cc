@@ -82,6 +82,7 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
   AddMetric(metrics, "memory_limit_bytes", limit_bytes);
   AddMetric(metrics, "snapshot_bytes", published_view_.GetSnapshotBytes());
+  AddMetric(metrics, "has_storage_failure", report.has_storage_failure() ? 1 : 0);
   AddMetric(metrics, "relayed_peers", failure_monitor().CountRelayedPeers());
   AddMetric(metrics, "free_disk_bytes", runtime().GetFileSystem().GetFreeBytes());
   AddMetric(metrics, "reserved_disk_bytes",
