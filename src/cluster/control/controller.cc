@@ -391,7 +391,7 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
           .is_stalled = reports_.IsReachable(state) &&
                         (state.has_stalled_replica || state.report.has_storage_failure() ||
                          state.report.has_recent_stall()),
-          .free_memory_bytes = state.report.free_memory_bytes(),
+          .free_memory_bytes = reports_.GetFreeMemoryBytes(address),
           .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
                          Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
           .memory_bytes = report != nullptr

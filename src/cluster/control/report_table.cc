@@ -176,6 +176,19 @@ uint64_t ReportTable::SumEstimatedBytes(NodeId node) const {
   return estimated_bytes;
 }
 
+uint64_t ReportTable::GetFreeMemoryBytes(Address address) const {
+  const wire::ServiceReport& report = services_.at(address).report;
+  uint64_t required_bytes = report.required_memory_bytes();
+  const auto other = services_.find({address.node, address.service == ServiceKind::kForest
+                                                       ? ServiceKind::kShard
+                                                       : ServiceKind::kForest});
+  if (other != services_.end() && IsReachable(other->second)) {
+    required_bytes = std::max(required_bytes, other->second.report.required_memory_bytes());
+  }
+  return report.free_memory_bytes() -
+         std::min(report.free_memory_bytes(), required_bytes - report.required_memory_bytes());
+}
+
 uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
                                       double max_memory_utilization) const {
   const double estimated_bytes = SumEstimatedBytes(address.node);

@@ -68,6 +68,8 @@ class ReportTable {
   const wire::ReplicaReport* FindClaim(Address address, Slot slot) const;
   // Reachable, and without a storage failure.
   bool IsHealthy(const ServiceState& state) const;
+  // As reported, or less if the node's other service has reported more required memory.
+  uint64_t GetFreeMemoryBytes(Address address) const;
   // The estimate in `replica`, reduced if the estimates of all replicas that the node of `address`
   // holds exceed what it may use.
   uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
