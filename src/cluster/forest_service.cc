@@ -4,6 +4,7 @@
 #include "cluster/topology/sizing.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
+#include "io/memory_account.h"
 
 namespace spantree {
 namespace {
@@ -41,6 +42,8 @@ void ForestService::HandleReportReply(const wire::ReportReply& /*reply*/) {
     StopReplica();
     checkpointer_.reset();
     rebuild_time_.reset();
+  } else if (is_outgrown_ && !IsLargerNodeServing()) {
+    RecoverReplica();
   }
   if (components_) components_->epochs.UpdateTopology();
 }
@@ -50,6 +53,39 @@ void ForestService::StopReplica() {
   published_view_.SetReplica({});
   components_.reset();
   rebuild_.reset();
+  reserved_site_count_ = 0;
+  is_outgrown_ = false;
+}
+
+bool ForestService::ReserveSites(uint64_t site_count) {
+  if (site_count <= reserved_site_count_ || !IsLargerNodeServing()) return true;
+  // The surplus covers the next read of the log, and saves a measurement in most epochs.
+  const uint64_t surplus_count = runtime().GetMemoryLimitBytes() / 64 / kMemoryBytesPerSite;
+  if (runtime().GetMemoryAccount()->CanHoldArrays(
+          ServiceKind::kForest, (site_count + surplus_count) * kMemoryBytesPerSite)) {
+    reserved_site_count_ = site_count + surplus_count;
+    return true;
+  }
+  if (std::exchange(is_outgrown_, true)) return false;
+  LogWarning(runtime(),
+             "stopping the replica, since {} sites do not fit into the --memory-limit of {} MiB; "
+             "restart this node with more memory",
+             site_count, runtime().GetMemoryLimitBytes() >> 20);
+  // The caller may be a component.
+  runtime().Schedule(Duration(0), lifetime_.Guard([this] {
+    StopReplica();
+    is_outgrown_ = true;
+  }));
+  return false;
+}
+
+bool ForestService::IsLargerNodeServing() const {
+  const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
+  return std::ranges::any_of(placement().forest().nodes(), [&](NodeId other) {
+    // The memory of equal machines differs slightly.
+    return IsForestServing(other) &&
+           FindNode(placement(), other)->memory_bytes() > limit_bytes + limit_bytes / 16;
+  });
 }
 
 void ForestService::RecoverReplica() {
@@ -71,6 +107,7 @@ void ForestService::RetryRecovery(const Error& cause) {
 }
 
 void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
+  if (point.reader && !ReserveSites(point.reader->file_bytes() / kCheckpointBytesPerSite)) return;
   RunDiskTask<std::unique_ptr<Forest>>(
       runtime(), wire::INTERNAL,
       [reader = point.reader, header = point.GetHeader()] {
@@ -111,6 +148,7 @@ void ForestService::PublishReplica() {
 }
 
 void ForestService::HandleProgress() {
+  ReserveSites(components_->replica.CountSites());
   PublishReplica();
   components_->epochs.HandleProgress();
 }
@@ -174,7 +212,8 @@ void ForestService::LimitSiteCount(wire::ServiceReport& report) const {
 void ForestService::FillReport(wire::ServiceReport& report) {
   if (!checkpointer_) return;
   // The steps of a recovery have their own timeouts, or compute for long without a measurable unit.
-  if (!components_ || components_->replica.pipeline().IsAwaitingRebuild())
+  // An outgrown replica stalls, so that it is replaced.
+  if (components_ ? components_->replica.pipeline().IsAwaitingRebuild() : !is_outgrown_)
     checkpointer_->RecordProgress();
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;

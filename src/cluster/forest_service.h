@@ -45,6 +45,10 @@ class ForestService : public Member {
   void RebuildFromShards();
   void RetryRecovery(const Error& cause);
   void StopReplica();
+  // The log admits puts by the memory of the serving replicas, so the graph can outgrow a smaller
+  // node while that is silent. Returns false, and stops the replica, if it must not catch up.
+  bool ReserveSites(uint64_t site_count);
+  bool IsLargerNodeServing() const;
   void HandleProgress();
   void PublishReplica();
   // Returns the reason why `message` is refused. Without one, `components_` exists.
@@ -53,6 +57,8 @@ class ForestService : public Member {
   PublishedView& published_view_;
   std::unique_ptr<Checkpointer> checkpointer_;  // Null unless a replica is assigned.
   std::optional<TimePoint> rebuild_time_;       // When to stop waiting for a peer's checkpoint.
+  uint64_t reserved_site_count_ = 0;
+  bool is_outgrown_ = false;  // The replica is stopped for as long as a larger node serves.
   std::unique_ptr<ForestRebuild> rebuild_;
   std::unique_ptr<Components> components_;
   Lifetime lifetime_;

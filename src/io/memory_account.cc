@@ -37,6 +37,16 @@ uint64_t MemoryAccount::MeasureRequiredBytes(uint64_t max_bytes) const {
       totals_[static_cast<size_t>(MemoryUse::kSnapshot)].unallocated_bytes, max_bytes);
 }
 
+bool MemoryAccount::CanHoldArrays(ServiceKind service, uint64_t byte_count) const {
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [other, other_bytes] : peak_array_bytes_) {
+      if (other != service) byte_count += other_bytes;
+    }
+  }
+  return measure_(byte_count, limit_bytes_) <= limit_bytes_;
+}
+
 uint64_t MemoryAccount::GetReservedBytes(MemoryUse use) const {
   const UseTotals& totals = totals_[static_cast<size_t>(use)];
   return totals.guaranteed_bytes + totals.further_bytes;

@@ -61,6 +61,9 @@ class MemoryAccount {
   uint64_t MeasureRequiredBytes(uint64_t max_bytes) const;
   bool IsFull() const { return MeasureRequiredBytes(threshold_bytes()) > threshold_bytes(); }
 
+  // True if the node stays within its limit when the large arrays of `service` have `byte_count`.
+  bool CanHoldArrays(ServiceKind service, uint64_t byte_count) const;
+
   uint64_t GetReservedBytes(MemoryUse use) const;
 
  private:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+import pytest
 from cluster_processes import run_command
 from fault_cluster import make_put, wait_for_result
 from known_issues import check_promise, mark_known_issue
@@ -160,22 +161,34 @@ def start_with_paused_small_forest_node(make_cluster):
     return cluster
 
 
-@mark_known_issue("a node that is silent for 10 s no longer limits the puts")
-def test_small_forest_node_stays_within_its_limit_after_a_long_pause(make_cluster, tmp_path):
+@pytest.mark.parametrize("mode", ["--bulk", "--no-bulk"])
+def test_small_forest_node_stays_within_its_limit_after_a_long_pause(make_cluster, tmp_path, mode):
     rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(400_000))
     (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
     cluster = start_with_paused_small_forest_node(make_cluster)
-    result = cluster.run_command("import", tmp_path / "graph.csv", "--batch-rows", 5000)
+    result = cluster.run_command("import", tmp_path / "graph.csv", "--batch-rows", 5000, mode)
     assert result.returncode == 0, result.stderr
     cluster.resume_node(1)
 
+    log_path = cluster.directory / "node-1.log"
+    wait_for_result(lambda: "do not fit into" in log_path.read_text(), "node 1 stops its replica")
+    wait_for_result(
+        lambda: "forest service of node 1" in str(cluster.fetch_json(0, "/v1/status")["problems"]),
+        "the status names node 1",
+    )
+    assert read_peak_mib(cluster, 1) <= 60
+    cluster.put_link(1, 400_000)
+    assert cluster.fetch_json(1)["link_count"] >= 400_000
+
+    cluster.kill_nodes([1])
+    cluster.node_flags = {**cluster.node_flags, 1: ["--role", "forest", "--memory-limit", "4GiB"]}
+    cluster.start_nodes([1])
+
     def has_caught_up():
         services = cluster.fetch_json(0, "/v1/status")["services"]
-        return sum(each["metrics"].get("sites") == 800_000 for each in services) == 2
+        return sum(each["metrics"].get("sites", 0) >= 800_000 for each in services) == 2
 
     wait_for_result(has_caught_up, "both forest replicas have all sites")
-    peak_mib = read_peak_mib(cluster, 1)
-    check_promise(peak_mib <= 60, f"peak_mib={peak_mib}")
 
 
 def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):
