@@ -28,6 +28,7 @@ HEALTHY_SERIES = {
     "spantree_node_free_disk_bytes{}": "2000000000x30",
     "spantree_node_reserved_disk_bytes{}": "300000000x30",
     "spantree_shard_has_storage_failure{}": "0x30",
+    "spantree_node_has_storage_failure{}": "0x30",
     "spantree_node_certificate_remaining_seconds{}": "3000000x30",
 }
 FAULTY_SERIES = {
@@ -41,6 +42,7 @@ FAULTY_SERIES = {
     "MemoryHigh": {"spantree_node_resident_bytes{}": "85x30"},
     "DiskLow": {"spantree_node_free_disk_bytes{}": "1000000000x30"},
     "CheckpointsFailing": {"spantree_shard_has_storage_failure{}": "1x30"},
+    "NodeStateNotStored": {"spantree_node_has_storage_failure{}": "1x30"},
     "CertificateExpiring": {"spantree_node_certificate_remaining_seconds{}": "2000000x30"},
 }
 
