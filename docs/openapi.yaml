@@ -529,6 +529,30 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Snapshots"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tree/diff:
+    get:
+      operationId: diffTrees
+      summary: Stream the difference from a snapshot to the current tree, or to the snapshot at_version
+      parameters:
+        - {name: from_version, in: query, required: true, description: A snapshot's version, schema: {$ref: "#/components/schemas/Count"}}
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/AtVersion"
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200":
+          description: A header, then parts and empty lines, then the counts or an error
+          headers:
+            Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/DiffHeader"
+                  - $ref: "#/components/schemas/DiffPart"
+                  - $ref: "#/components/schemas/DiffCounts"
+                  - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
   /v1/snapshots/{version}/renew:
     post:
       operationId: renewSnapshot
@@ -1327,6 +1351,29 @@ components:
         site_b: {$ref: "#/components/schemas/Site"}
         cost: {$ref: "#/components/schemas/Decimal"}
         old_cost: {$ref: "#/components/schemas/Decimal"}
+    DiffHeader:
+      type: object
+      required: [from_version, version, before, after]
+      properties:
+        from_version: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Count"}
+        before: {$ref: "#/components/schemas/TreeSummary"}
+        after: {$ref: "#/components/schemas/TreeSummary"}
+    DiffPart:
+      type: object
+      description: A moved link is in left and in entered
+      required: [entered, left, repriced]
+      properties:
+        entered: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        left: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        repriced: {type: array, items: {$ref: "#/components/schemas/RepricedLink"}}
+    DiffCounts:
+      type: object
+      required: [entered_count, left_count, repriced_count]
+      properties:
+        entered_count: {$ref: "#/components/schemas/Count"}
+        left_count: {$ref: "#/components/schemas/Count"}
+        repriced_count: {$ref: "#/components/schemas/Count"}
     WhatIf:
       type: object
       description: Each list of links is ordered by id. A moved tree link is in left and in entered

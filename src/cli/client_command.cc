@@ -71,6 +71,8 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
     options.retry_timeout = Duration(static_cast<int64_t>(flags->timeout_seconds * 1e6));
     const CLI::Option* version = command->get_option_no_throw("--min-version");
     if (version != nullptr && *version) options.min_version = Version(version->as<uint64_t>());
+    const CLI::Option* snapshot = command->get_option_no_throw("--at-version");
+    if (snapshot != nullptr && *snapshot) options.at_version = Version(snapshot->as<uint64_t>());
     const CLI::Option* consistency = command->get_option_no_throw("--consistency");
     if (consistency != nullptr && *consistency) {
       options.consistency = ParseConsistency(consistency->as<std::string>());

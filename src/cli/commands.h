@@ -19,6 +19,9 @@ void AddUpdateCommands(CLI::App& app);
 void AddQueryCommands(CLI::App& app);
 void AddSubtreeCommands(CLI::App& app);
 void AddStreamCommands(CLI::App& app);
+// Also adds --at-version to the commands that read the tree, so it follows them.
+void AddSnapshotsCommand(CLI::App& app);
+void AddDiffCommand(CLI::App& app);
 void AddSourcesCommand(CLI::App& app);
 void AddBackupCommands(CLI::App& app);
 void AddSyncCommand(CLI::App& app);

@@ -87,6 +87,8 @@ int RunCommandLine(int argc, char** argv) {
   AddQueryCommands(app);
   AddSubtreeCommands(app);
   AddStreamCommands(app);
+  AddSnapshotsCommand(app);
+  AddDiffCommand(app);
   AddSourcesCommand(app);
   AddBackupCommands(app);
   AddSyncCommand(app);

@@ -19,6 +19,7 @@ constexpr Duration kLinkLookupTimeout = std::chrono::milliseconds(500);
 // The API's "in_tree": false also covers an absent link. Only the link's slot can tell the two
 // apart, so the lookup is brief and its failure does not fail the command.
 void ReportAbsentLink(ClientCommand& command, LinkId id, boost::json::value answer) {
+  if (command.options().at_version) return;  // A snapshot has only the tree.
   if (!answer.as_object().contains("link")) {
     ClientOptions options = command.options();
     options.min_version = command.client().GetVersionFloor();

@@ -18,6 +18,7 @@
 #include "graph/analysis.h"
 #include "graph/query.h"
 #include "graph/source.h"
+#include "graph/tree_snapshot.h"
 #include "graph/update.h"
 #include "io/result.h"
 
@@ -91,6 +92,21 @@ class Client {
   void ExportComponents(std::optional<Cost> max_cost,
                         std::function<void(std::span<const SiteComponent>)> on_rows,
                         Callback<Version> callback);
+
+  // Snapshots of the tree (docs/snapshots.md), which ReadOptions::at_version and
+  // ClientOptions::at_version select. Without `snapshot_id`, a renewal applies to all snapshots at
+  // `version`, and a release fails with CONFLICT if there are several.
+  void CreateSnapshot(std::chrono::seconds ttl, Callback<SnapshotInfo> callback);
+  void ListSnapshots(Callback<std::vector<SnapshotInfo>> callback);
+  void RenewSnapshot(Version version, std::optional<uint64_t> snapshot_id, std::chrono::seconds ttl,
+                     Callback<SnapshotInfo> callback);
+  // Returns no snapshot if it had already ended.
+  void ReleaseSnapshot(Version version, std::optional<uint64_t> snapshot_id,
+                       Callback<std::vector<SnapshotInfo>> callback);
+  // Streams the difference from the snapshot at `from_version` to the tree that Export would read.
+  // It fails over only until the first call of `on_part`.
+  using DiffConsumer = std::function<void(const TreeDiffHeader&, const TreeDiffPart&)>;
+  void DiffTrees(Version from_version, DiffConsumer on_part, Callback<TreeDiffHeader> callback);
 
   // Streams consecutive changes after `from_version`, or the current version, and resumes on
   // another endpoint after a failure. When `on_change` returns false, `callback` gets the version

@@ -38,6 +38,8 @@ struct ClientOptions {
   std::optional<Version> min_version;
   // By default, reads are linearizable until there is a version floor, and then local.
   std::optional<Consistency> consistency;
+  // All reads of the tree answer at this snapshot, whatever the floor is. Other reads are refused.
+  std::optional<Version> at_version;
 
   // A small request moves to another endpoint after this long without a response. The timeout grows
   // with the request's size and each time that it expires.

@@ -252,6 +252,53 @@ boost::asio::awaitable<Result<Version>> StreamComponents(
                     parse_rows);
 }
 
+boost::asio::awaitable<Result<TreeDiffHeader>> StreamDiff(
+    Transport& transport, Version from_version,
+    std::function<void(const TreeDiffHeader&, const TreeDiffPart&)> on_part) {
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
+  size_t searched_bytes = 0;
+  TreeDiffHeader header;
+  TreeDiffCounts counts;
+  // A proxy may turn a reset into an orderly end.
+  std::optional<Error> stream_error = Error{wire::UNAVAILABLE, "its last line is missing"};
+  const auto consume_line = [&](std::string_view line) {
+    const auto content = ParseDiffLine(line);
+    if (const auto* part = std::get_if<TreeDiffPart>(&content)) {
+      counts.AddPart(*part);
+      on_part(header, *part);
+    } else if (const auto* first_line = std::get_if<TreeDiffHeader>(&content)) {
+      header = *first_line;
+      transport.RaiseVersionFloor(header.version);
+    } else if (const auto* error = std::get_if<Error>(&content)) {
+      stream_error = *error;
+    } else if (std::get<TreeDiffCounts>(content) == counts) {
+      stream_error.reset();
+    }
+  };
+  HttpRequest request{
+      .target = AppendReadOptions(fmt::format("/v1/tree/diff?from_version={}", from_version),
+                                  transport.GetReadOptions()),
+      .body_timeout = kExportPageTimeout};
+  request.consume_body = [&](HttpResponse& response) {
+    const std::string lines = TakeCompleteLines(response.body, searched_bytes);
+    for (std::string_view rest = lines; !rest.empty() && !transport.is_closed();) {
+      const std::string_view line = rest.substr(0, rest.find('\n'));
+      rest.remove_prefix(line.size() + 1);
+      if (!line.empty()) consume_line(line);
+    }
+    return true;
+  };
+  const std::function<bool(RetryState&)> can_retry = [&](RetryState&) {
+    searched_bytes = 0;
+    return counts == TreeDiffCounts();
+  };
+  const auto response = co_await transport.SendWithRetries(request, kStreamTimeout, can_retry);
+  if (!response && counts == TreeDiffCounts()) co_return response.error();
+  if (!response) stream_error = response.error();
+  if (!stream_error) co_return header;
+  co_return Error{stream_error->code, "the diff is incomplete: " + stream_error->message};
+}
+
 boost::asio::awaitable<Result<Version>> StreamChanges(
     Transport& transport, std::optional<Version> version,
     std::function<bool(const TreeChange&)> on_change) {

@@ -5,7 +5,7 @@
 
 #include "client/transport.h"
 #include "graph/analysis.h"
-#include "graph/query.h"
+#include "graph/tree_snapshot.h"
 
 namespace spantree {
 
@@ -20,6 +20,10 @@ boost::asio::awaitable<Result<Version>> StreamHeaviestLinks(
 boost::asio::awaitable<Result<Version>> StreamComponents(
     Transport& transport, std::optional<Cost> max_cost,
     std::function<void(std::span<const SiteComponent>)> on_rows);
+
+boost::asio::awaitable<Result<TreeDiffHeader>> StreamDiff(
+    Transport& transport, Version from_version,
+    std::function<void(const TreeDiffHeader&, const TreeDiffPart&)> on_part);
 
 boost::asio::awaitable<Result<Version>> StreamChanges(
     Transport& transport, std::optional<Version> version,

@@ -297,6 +297,8 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
 }
 
 ReadOptions Transport::GetReadOptions() const {
+  if (options_.at_version)
+    return {.min_version = options_.min_version, .at_version = options_.at_version};
   return {floor_,
           options_.consistency.value_or(floor_ ? Consistency::kLocal : Consistency::kLinearizable)};
 }

@@ -20,6 +20,27 @@ void AppendSummaryFields(const TreeSummary& summary, std::string_view total_text
              summary.site_count, R"(,"component_count":)", summary.component_count);
 }
 
+void AppendBothSummaries(const TreeSummary& before, const TreeSummary& after, std::string& output) {
+  AppendSummaryFields(before, before.total_cost.ToString(), output.append(R"("before":{)"));
+  AppendSummaryFields(after, after.total_cost.ToString(), output.append(R"(},"after":{)"));
+  output += '}';
+}
+
+void AppendRepricedLinks(const ChangeKinds& kinds, std::string& output) {
+  auto old_link = kinds.repriced_at_old_costs.begin();
+  AppendJsonArray(kinds.repriced, output, [&](const Link& link, std::string& text) {
+    AppendLinkJson(link, text);
+    text.pop_back();
+    AppendText(text, R"(,"old_cost":")", (old_link++)->cost, R"("})");
+  });
+}
+
+void AppendChangeFields(const ChangeKinds& kinds, std::string& output) {
+  AppendJsonArray(kinds.entered, output.append(R"("entered":)"), AppendLinkJson);
+  AppendJsonArray(kinds.left, output.append(R"(,"left":)"), AppendLinkJson);
+  AppendRepricedLinks(kinds, output.append(R"(,"repriced":)"));
+}
+
 // Every result carries the version, so that it has the same shape alone and in a batch.
 class ResultWriter {
  public:
@@ -234,23 +255,67 @@ Result<TreeChange> ParseWatchLine(std::string_view json) {
                     TotalCost::Parse(GetString(document, "total_cost"))};
 }
 
+std::array<std::string, 3> FormatChangeArrays(const ChangeKinds& kinds) {
+  std::array<std::string, 3> arrays;
+  AppendJsonArray(kinds.entered, arrays[0], AppendLinkJson);
+  AppendJsonArray(kinds.left, arrays[1], AppendLinkJson);
+  AppendRepricedLinks(kinds, arrays[2]);
+  return arrays;
+}
+
+std::string FormatDiffHeader(const TreeDiffHeader& header) {
+  std::string output;
+  AppendText(output, R"({"from_version":)", header.from_version, R"(,"version":)", header.version,
+             ",");
+  AppendBothSummaries(header.before, header.after, output);
+  return output + "}\n";
+}
+
+std::string FormatDiffPart(const TreeDiffPart& part) {
+  std::string output = "{";
+  output.reserve(128 * part.CountLinks());
+  AppendChangeFields(part.GetKinds(), output);
+  return std::move(output) + "}\n";
+}
+
+std::string FormatDiffCounts(const TreeDiffCounts& counts) {
+  std::string output;
+  AppendText(output, R"({"entered_count":)", counts.entered_count, R"(,"left_count":)",
+             counts.left_count, R"(,"repriced_count":)", counts.repriced_count, "}\n");
+  return output;
+}
+
+std::variant<TreeDiffHeader, TreeDiffPart, TreeDiffCounts, Error> ParseDiffLine(
+    std::string_view json) {
+  const json::value document = ParseDocument(json);
+  const json::object& fields = document.as_object();
+  if (fields.contains("error")) return DecodeError(document);
+  if (fields.contains("from_version")) {
+    return TreeDiffHeader{
+        Version(GetNumber(document, "from_version")), Version(GetNumber(document, "version")),
+        DecodeSummary(document.at("before")), DecodeSummary(document.at("after"))};
+  }
+  if (fields.contains("entered_count")) {
+    return TreeDiffCounts{GetNumber(document, "entered_count"), GetNumber(document, "left_count"),
+                          GetNumber(document, "repriced_count")};
+  }
+  TreeDiffPart part{DecodeArray(document.at("entered"), DecodeLink),
+                    DecodeArray(document.at("left"), DecodeLink),
+                    DecodeArray(document.at("repriced"), DecodeLink)};
+  part.repriced_at_old_costs = part.repriced;
+  auto old_link = part.repriced_at_old_costs.begin();
+  for (const json::value& object : document.at("repriced").as_array())
+    (old_link++)->cost = Cost::Parse(GetString(object, "old_cost"));
+  return part;
+}
+
 std::string FormatWhatIf(const WhatIfResult& result) {
   const ChangeKinds kinds = SplitByKind(result.change);
   std::string output;
   output.reserve(128 * (result.change.added.size() + kinds.left.size()));
-  AppendText(output, R"({"version":)", result.change.version, R"(,"before":{)");
-  AppendSummaryFields(result.before, result.before.total_cost.ToString(), output);
-  output += R"(},"after":{)";
-  AppendSummaryFields(result.after, result.after.total_cost.ToString(), output);
-  AppendJsonArray(kinds.entered, output.append(R"(},"entered":)"), AppendLinkJson);
-  AppendJsonArray(kinds.left, output.append(R"(,"left":)"), AppendLinkJson);
-  auto old_link = kinds.repriced_at_old_costs.begin();
-  AppendJsonArray(kinds.repriced, output.append(R"(,"repriced":)"),
-                  [&](const Link& link, std::string& text) {
-                    AppendLinkJson(link, text);
-                    text.pop_back();
-                    AppendText(text, R"(,"old_cost":")", (old_link++)->cost, R"("})");
-                  });
+  AppendText(output, R"({"version":)", result.change.version, ",");
+  AppendBothSummaries(result.before, result.after, output);
+  AppendChangeFields(kinds, output.append(","));
   AppendJsonArray(result.no_op_indexes, output.append(R"(,"no_op_indexes":)"),
                   [](uint64_t index, std::string& text) { AppendText(text, index); });
   output += "}\n";

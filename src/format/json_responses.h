@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "graph/query.h"
+#include "graph/tree_snapshot.h"
 #include "graph/update.h"
 #include "graph/what_if.h"
 #include "io/result.h"
@@ -65,6 +66,16 @@ class TreeChangeFormatter {
 
 // A line of a watch is a change or the final error.
 Result<TreeChange> ParseWatchLine(std::string_view json);
+
+// The JSON arrays of the links that entered, left and were repriced; the last have an old_cost.
+std::array<std::string, 3> FormatChangeArrays(const ChangeKinds& kinds);
+
+// The lines of a diff: the header, any number of parts, and the counts or an error.
+std::string FormatDiffHeader(const TreeDiffHeader& header);
+std::string FormatDiffPart(const TreeDiffPart& part);
+std::string FormatDiffCounts(const TreeDiffCounts& counts);
+std::variant<TreeDiffHeader, TreeDiffPart, TreeDiffCounts, Error> ParseDiffLine(
+    std::string_view json);
 
 std::string FormatWhatIf(const WhatIfResult& result);
 WhatIfResult ParseWhatIf(std::string_view json);

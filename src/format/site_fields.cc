@@ -119,6 +119,13 @@ std::vector<SiteId> FindNamedSites(std::span<const Link> links) {
   return ids;
 }
 
+std::vector<SiteId> FindNamedSites(const TreeDiffPart& part) {
+  std::vector<SiteId> ids;
+  for (const std::vector<Link>* links : {&part.entered, &part.left, &part.repriced})
+    std::ranges::copy(FindNamedSites(*links), std::back_inserter(ids));
+  return ids;
+}
+
 std::vector<SiteId> FindNamedSites(std::span<const SiteComponent> rows) {
   std::vector<SiteId> ids;
   for (const auto [site, component] : rows) {

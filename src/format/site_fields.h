@@ -11,6 +11,7 @@
 #include "format/site_name_collector.h"
 #include "graph/analysis.h"
 #include "graph/site_names.h"
+#include "graph/tree_snapshot.h"
 
 namespace spantree {
 
@@ -52,6 +53,7 @@ struct SiteResolver {
 // The sites of `links` that may have a name.
 std::vector<SiteId> FindNamedSites(std::span<const Link> links);
 std::vector<SiteId> FindNamedSites(std::span<const SiteComponent> rows);
+std::vector<SiteId> FindNamedSites(const TreeDiffPart& part);
 // For the JSON of this program's responses: the site_a and site_b values that may have a name.
 std::vector<SiteId> FindNamedSites(std::string_view json);
 // Replaces those values by their names.

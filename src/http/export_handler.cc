@@ -122,13 +122,6 @@ Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, RowF
   co_return is_open;
 }
 
-void CancelExport(ServerContext& context, ExportCursor cursor) {
-  cursor.cancels = true;
-  context.post_to_api([&api = context.api, cursor] {
-    api.ContinueExport(cursor, [](const Result<ExportPage>&) {});
-  });
-}
-
 // Calls the Api's method `start` with `arguments` and the read point, and skips empty pages: the
 // reserved bytes, the header and the CSV markers depend on the first rows. The slots may still be
 // scanning for those, or the replica computing them.
@@ -183,6 +176,13 @@ HandlerResult ExportCandidateLinks(Connection& connection, const Request& reques
 }
 
 }  // namespace
+
+void CancelExport(ServerContext& context, ExportCursor cursor) {
+  cursor.cancels = true;
+  context.post_to_api([&api = context.api, cursor] {
+    api.ContinueExport(cursor, [](const Result<ExportPage>&) {});
+  });
+}
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
   const ReadOptions options = ParseReadOptions(request.target);

@@ -60,7 +60,12 @@ HandlerResult HandleSubtree(Connection& connection, Request& request);
 HandlerResult HandleSubtrees(Connection& connection, Request& request);
 HandlerResult HandleConnectingSubtree(Connection& connection, Request& request);
 
+// diff_handler.cc
+HandlerResult HandleDiff(Connection& connection, Request& request);
+
 // export_handler.cc
+// Frees the capacity of an export that has further pages.
+void CancelExport(ServerContext& context, ExportCursor cursor);
 HandlerResult HandleComponents(Connection& connection, Request& request);
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleGraphExport(Connection& connection, Request& request);

@@ -48,6 +48,11 @@ constexpr auto kRoutes = std::to_array<Route>({
      {"consistency", "min_version", "decimal_separator", "names", "name_bytes", "literal_names",
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
       "row_names", "check_appended_names"}},
+    {"GET",
+     "/v1/tree/diff",
+     Access::kRead,
+     HandleDiff,
+     {"from_version", "consistency", "min_version", "at_version", "names"}},
     {"POST", "/v1/snapshots", Access::kRead, HandleCreateSnapshot, {"ttl_s"}},
     {"GET", "/v1/snapshots", Access::kRead, HandleListSnapshots},
     {"POST",
@@ -167,8 +172,8 @@ bool AcceptsMethod(const Route& route, std::string_view method) {
 }
 
 RequestClass ClassifyRoute(const Route& route) {
-  constexpr std::array kStreamHandlers = {HandleExport, HandleGraphExport, HandleSiteLinks,
-                                          HandleComponents, HandleWatch};
+  constexpr std::array kStreamHandlers = {HandleDiff,      HandleExport,     HandleGraphExport,
+                                          HandleSiteLinks, HandleComponents, HandleWatch};
   if (std::ranges::count(kStreamHandlers, route.handle) > 0) return RequestClass::kStream;
   return route.access == Access::kWrite ? RequestClass::kWrite : RequestClass::kQuery;
 }

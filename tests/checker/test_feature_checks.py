@@ -9,11 +9,13 @@ from test_checks import (
     LINK_1,
     LINK_2,
     LINK_3,
+    QUERIES,
     check_operations,
     make_error,
     make_operation,
     make_operations,
     make_response,
+    make_summary,
     make_write,
     set_error,
     set_fields,
@@ -64,6 +66,9 @@ def make_feature_operations():
     line.update(removed_count=1, added_count=1)
     named_link = {**LINK_1, "site_a": "a", "site_b": "b"}
     bounds = {"first_version": 2, "version": 4}
+    snapshot = {"version": 2, "snapshot_id": "7"}
+    diff = {"from_version": 2, "version": 3, "before": make_response(2)["results"][2]}
+    diff.update(after=totals, entered=[LINK_3], left=[LINK_2], repriced=[])
     operations = make_operations()
     del operations["sessionless"]
     return operations | {
@@ -104,6 +109,20 @@ def make_feature_operations():
         "expired_retry": make_write(700, 1, FIRST_ROWS, (410, "session_expired"), "idle_retry"),
         "backup": make_request("backup", 2.8, {"version": 3, **totals, "restored": restored}),
         "watch_probe": make_request("watch_probe", 1.2, {"version": 2, "line": line}, max_links=1),
+        "snapshot": make_request(
+            "snapshot_create", 1.2, {**snapshot, "ttl_s": 20, "replica_count": 3}, ttl_s=20
+        ),
+        "snapshot_read": make_request(
+            "snapshot_read", 3, make_response(2), at_version=2, queries=QUERIES
+        ),
+        "snapshot_export": make_request(
+            "snapshot_export", 3, {"version": 2, **make_summary([LINK_1, LINK_2])}, at_version=2
+        ),
+        "diff": make_request("snapshot_diff", 2.8, diff, at_version=2),
+        "release": make_request("snapshot_release", 4, {}, **snapshot),
+        "late_snapshot_read": make_request(
+            "snapshot_read", 5, make_error("snapshot_expired"), 410, at_version=2, queries=QUERIES
+        ),
         "no_token": make_request("guarded", 1, make_error("token"), 401, expected_status=401),
         "oversized": make_request("guarded", 1, make_error("too_large"), 413, expected_status=413),
     }
@@ -170,6 +189,15 @@ DOCTORED_CASES = [
     ("watch_summary_exact", "watch_probe", update_member("line", added_count=0)),
     ("watch_summary_exact", "watch_probe", update_member("line", added=[LINK_3])),
     ("available_when_healthy", "watch_probe", set_fields(status=0, end=5.2)),
+    ("linearizable_reads", "snapshot", set_fields(start=2.1, end=2.2)),
+    ("snapshot_version", "snapshot_read", set_fields(response=make_response(3))),
+    ("in_tree_exact", "snapshot_read", update_response(results=make_response(3)["results"])),
+    ("export_exact", "snapshot_export", update_response(own=[LINK_1, LINK_3])),
+    ("snapshot_retained", "snapshot_read", set_error(410, "snapshot_expired")),
+    ("available_when_healthy", "snapshot_read", set_error(503, "unavailable")),
+    ("snapshot_ends", "late_snapshot_read", set_fields(status=200, response=make_response(2))),
+    ("diff_exact", "diff", update_response(left=[])),
+    ("diff_exact", "diff", update_member("before", total_cost="10")),
     ("unauthorized_refused", "no_token", set_fields(status=200)),
     ("oversized_refused", "oversized", set_fields(status=200)),
 ]
@@ -205,6 +233,15 @@ def test_what_if_totals_include_other_writers_links(link_count, violation_count)
     report = check_operations(operations, exclusive=False)
     assert report.violation_counts["what_if_exact"] == violation_count
     assert report.violation_counts["totals_agree"] > 0
+
+
+@pytest.mark.parametrize("fault_kind, violation_count", [("kill", 1), ("kill_pair", 0)])
+def test_snapshot_must_survive_only_the_loss_of_one_node(fault_kind, violation_count):
+    operations = make_feature_operations()
+    del operations["release"]
+    set_fields(start=13, end=13.1)(operations["late_snapshot_read"])
+    report = check_operations(operations, fault_kind=fault_kind)
+    assert report.violation_counts["snapshot_retained"] == violation_count
 
 
 def test_every_promise_has_a_doctored_history():

@@ -67,5 +67,41 @@ TEST_F(PublishedViewTest, NotifiesOnceWhenTheRequestedVersionIsPublished) {
   EXPECT_FALSE(PublishView());
 }
 
+TEST_F(PublishedViewTest, SnapshotAnswersWithoutALeaseUntilItsExpiryOrAnotherHistory) {
+  const TimePoint expiry_time = kNow + std::chrono::seconds(5);
+  PublishedSnapshots snapshots{{{Version(1), {forest->GetView(), expiry_time}}}};
+  published.SetSnapshots(snapshots);
+  PublishDeletion();
+  const auto find_view = [&](uint64_t version, TimePoint now) {
+    return published.FindReadyView({}, ReadPoint::SelectSnapshot(Version(version)), now);
+  };
+  EXPECT_EQ(find_view(1, expiry_time - Duration(1))->GetVersion(), Version(1));
+  EXPECT_EQ(find_view(1, expiry_time), nullptr);
+  EXPECT_EQ(find_view(0, kNow), nullptr);
+  EXPECT_EQ(find_view(2, kNow), nullptr);
+  snapshots.reset_count = witness.reset_count() + 1;
+  published.SetSnapshots(snapshots);
+  EXPECT_EQ(published.GetSnapshot(Version(1), kNow).error().code, wire::SNAPSHOT_EXPIRED);
+}
+
+TEST_F(PublishedViewTest, RecordedViewIsFoundOnlyIfNoEarlierEpochCanHaveBeenSkipped) {
+  published.SetRecordingStart(Version(1));
+  for (const auto& [epoch, version] : {std::pair(2, 10), std::pair(4, 30)}) {
+    forest = Forest::Build({}, Epoch(epoch), Version(version));
+    PublishView();
+  }
+  const auto find_version = [&](uint64_t version) {
+    const auto view = published.FindRecordedView(Version(version));
+    return view ? std::optional(view->GetVersion().value) : std::nullopt;
+  };
+  EXPECT_EQ(find_version(0), std::nullopt);
+  EXPECT_EQ(find_version(1), 1);
+  EXPECT_EQ(find_version(5), 10);
+  EXPECT_EQ(find_version(20), std::nullopt);
+  EXPECT_EQ(find_version(30), 30);
+  EXPECT_EQ(published.SetRecordingStart(std::nullopt).size(), 3);
+  EXPECT_EQ(find_version(30), std::nullopt);
+}
+
 }  // namespace
 }  // namespace spantree

@@ -161,6 +161,8 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
                 variants += [
                     {name: call_route(cluster, ("POST", "/v1/snapshots"), {})[1]["version"]}
                 ]
+            elif name == "from_version" and parameter.get("required"):
+                arguments[name] = call_route(cluster, ("POST", "/v1/snapshots"), {})[1]["version"]
             elif name == "from_version":
                 arguments[name] = 0  # Otherwise a watch waits for the next update.
             elif parameter.get("description") == "Only for a CSV body":

@@ -19,6 +19,7 @@ from ._model import (
     RepricedLink,
     Site,
     SiteComponent,
+    SnapshotInfo,
     Source,
     Subtree,
     Tolerance,
@@ -26,10 +27,12 @@ from ._model import (
     TotalQuery,
     Tree,
     TreeChange,
+    TreeDiff,
     TreeSummary,
     WhatIf,
     WriteResult,
 )
+from ._snapshot import Snapshot
 from ._source_writer import SourceWriter
 
 __all__ = [
@@ -53,6 +56,8 @@ __all__ = [
     "RepricedLink",
     "Site",
     "SiteComponent",
+    "Snapshot",
+    "SnapshotInfo",
     "Source",
     "SourceWriter",
     "SpantreeError",
@@ -62,6 +67,7 @@ __all__ = [
     "TotalQuery",
     "Tree",
     "TreeChange",
+    "TreeDiff",
     "TreeSummary",
     "WhatIf",
     "WriteError",

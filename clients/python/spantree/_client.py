@@ -6,14 +6,16 @@ from . import _model as model
 from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
-from ._link_stream import ComponentStream, LinkStream, encode_sites, open_stream
+from ._link_stream import LinkStream, encode_sites, open_stream
 from ._model import Consistency
-from ._reader import Reader, ReadOptions, convert_sites, encode_query
+from ._reader import Reader, ReadOptions
+from ._snapshot import Snapshot, create_snapshot, diff_trees, list_snapshots, open_snapshot
 from ._source_writer import SourceWriter, decode_source, format_source_path
 from ._sources import Columns
 from ._transport import Transport
+from ._tree_reads import TreeReads, encode_link_ids
 from ._updates import EncodedUpdates
-from ._values import Answer, convert_id, convert_site, encode_json, format_cost, make_decoder
+from ._values import convert_id, encode_json, make_decoder
 from ._writer import MAX_ROWS_PER_REQUEST, Writer, check_unused_ids
 
 
@@ -34,14 +36,7 @@ def _encode_graph(
     return updates, range(first_id, first_id + (0 if replace else updates.numbered_count))
 
 
-def _encode_link_ids(link_ids: Iterable[int]) -> bytes:
-    if isinstance(link_ids, (str, bytes)) or not isinstance(link_ids, Iterable):
-        raise ValueError(f"link_ids {link_ids!r} is not a collection of ids; pass [{link_ids!r}]")
-    links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
-    return encode_json({"links": links}).encode()
-
-
-class Client:
+class Client(TreeReads):
     """A cluster's client, with automatic sessions, retries and failover.
 
     Threads may share it. A forked or unpickled copy has its own connections and sessions.
@@ -210,52 +205,6 @@ class Client:
         """Returns a reader that combines single queries into requests."""
         return BatchReader(self._reader.run_queries)
 
-    def get_total(
-        self, *, min_version: int | None = None, consistency: Consistency | None = None
-    ) -> model.Total:
-        return make_decoder(model.Total)(
-            self._reader.read_json("/v1/tree", ReadOptions(min_version, consistency))
-        )
-
-    def is_in_tree(
-        self,
-        link_id: int,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> model.InTree:
-        path = f"/v1/tree/links/{convert_id('link_id', link_id)}"
-        return make_decoder(model.InTree)(
-            self._reader.read_json(path, ReadOptions(min_version, consistency))
-        )
-
-    def get_path_max(
-        self,
-        site_a: model.Site,
-        site_b: model.Site,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> model.PathMax:
-        """Returns the most expensive link on the tree path."""
-        sites = convert_sites(site_a, site_b)
-        return self._read_links(
-            model.PathMax, "/v1/tree/path-max", ReadOptions(min_version, consistency), **sites
-        )
-
-    def get_path(
-        self,
-        site_a: model.Site,
-        site_b: model.Site,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> model.Path:
-        sites = convert_sites(site_a, site_b)
-        return self._read_links(
-            model.Path, "/v1/tree/path", ReadOptions(min_version, consistency), **sites
-        )
-
     def get_link(
         self,
         link_id: int,
@@ -287,92 +236,11 @@ class Client:
         response = self._reader.read_json(
             "/v1/link-queries",
             ReadOptions(min_version, consistency),
-            _encode_link_ids(link_ids),
+            encode_link_ids(link_ids),
             tolerance="true",
             names=self._reader.names_flag,
         )
         return list(map(make_decoder(model.Tolerance), response["results"]))
-
-    def get_subtree(
-        self,
-        link_id: int,
-        root_site: model.Site,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> model.Subtree:
-        """Returns the size of the part that a tree link separates from `root_site`.
-
-        Raises SpantreeError with the code not_found unless the link is in the tree of `root_site`.
-        """
-        response = self._reader.read_json(
-            f"/v1/tree/links/{convert_id('link_id', link_id)}/subtree",
-            ReadOptions(min_version, consistency),
-            root_site=convert_site("root_site", root_site),
-        )
-        return make_decoder(model.Subtree)(response)
-
-    def get_subtrees(
-        self,
-        link_ids: Iterable[int],
-        root_site: model.Site,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> list[model.Subtree | None]:
-        """Answers for up to 10,000 links at one version; None for one outside that tree."""
-        response = self._reader.read_json(
-            "/v1/tree/subtrees",
-            ReadOptions(min_version, consistency),
-            _encode_link_ids(link_ids),
-            root_site=convert_site("root_site", root_site),
-        )
-        decode_subtree = make_decoder(model.Subtree)
-        return [None if "error" in row else decode_subtree(row) for row in response["results"]]
-
-    def get_heaviest_links(
-        self,
-        limit: int,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> model.Tree:
-        """Returns up to 250,000 tree links, by descending (cost, link_id)."""
-        options = ReadOptions(min_version, consistency)
-        return self._reader.export_tree(
-            options, order="cost_desc", limit=convert_id("limit", limit)
-        )
-
-    def get_connecting_subtree(
-        self,
-        sites: Iterable[model.Site],
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> model.ConnectingSubtree:
-        """Returns the union of the tree paths between up to 100,000 sites; no Steiner tree."""
-        options = ReadOptions(min_version, consistency)
-        body = encode_sites(self._reader, sites)
-        return self._read_links(
-            model.ConnectingSubtree, "/v1/tree/connecting-subtree", options, body=body
-        )
-
-    def run_queries(
-        self,
-        queries: Iterable[model.Query],
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> list[model.QueryAnswer]:
-        """Answers up to 100,000 queries at one version."""
-        return self._reader.run_queries(
-            list(map(encode_query, queries)), ReadOptions(min_version, consistency)
-        )
-
-    def export_tree(
-        self, *, min_version: int | None = None, consistency: Consistency | None = None
-    ) -> model.Tree:
-        return self._reader.export_tree(ReadOptions(min_version, consistency))
 
     def export_graph(
         self, *, min_version: int | None = None, consistency: Consistency | None = None
@@ -395,24 +263,23 @@ class Client:
             LinkStream, self._reader, self._transport, "/v1/sites/links", options, body
         )
 
-    def export_components(
-        self,
-        max_cost: model.CostLike | None = None,
-        *,
-        min_version: int | None = None,
-        consistency: Consistency | None = None,
-    ) -> ComponentStream:
-        """Streams each site's component under the links of at most `max_cost`, or under all."""
-        options = ReadOptions(min_version, consistency)
-        parameters: dict[str, Any] = {} if max_cost is None else {"max_cost": format_cost(max_cost)}
-        return open_stream(
-            ComponentStream,
-            self._reader,
-            self._transport,
-            "/v1/tree/components",
-            options,
-            **parameters,
-        )
+    def create_snapshot(self, ttl_s: int = 300) -> Snapshot:
+        """Pins the current tree for `ttl_s` seconds, or until its `with` statement ends."""
+        return create_snapshot(self._reader, self._transport, ttl_s)
+
+    def open_snapshot(self, version: int) -> Snapshot:
+        """Reads a snapshot that another client has created. Closing it does not release it."""
+        return open_snapshot(self._reader, self._transport, version)
+
+    def list_snapshots(self) -> list[model.SnapshotInfo]:
+        return list_snapshots(self._reader)
+
+    def diff_trees(self, old: Snapshot | int, new: Snapshot | int | None = None) -> model.TreeDiff:
+        """Returns the difference between two snapshots or their versions.
+
+        `new` is the current tree by default.
+        """
+        return diff_trees(self._reader, old, new)
 
     def watch_tree(
         self, from_version: int | None = None, *, consistency: Consistency | None = None
@@ -425,10 +292,3 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))
-
-    def _read_links(
-        self, answer_type: type[Answer], path: str, options: ReadOptions, **parameters: Any
-    ) -> Answer:
-        """Reads an answer that contains links, whose sites may have names."""
-        parameters["names"] = self._reader.names_flag
-        return make_decoder(answer_type)(self._reader.read_json(path, options, **parameters))

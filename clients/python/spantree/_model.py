@@ -226,6 +226,31 @@ class WhatIf:
     no_op_indexes: list[int]
 
 
+class SnapshotInfo(NamedTuple):
+    """`ttl_s` is the remaining time. `replica_count` forest replicas hold the snapshot."""
+
+    version: int
+    ttl_s: int
+    snapshot_id: int
+    replica_count: int
+
+
+@dataclass(slots=True)
+class TreeDiff:
+    """The difference from the tree at `from_version` to that at `version`.
+
+    Links are ordered by id. A moved link leaves with its old sites and enters with its new ones.
+    """
+
+    from_version: int
+    version: int
+    before: TreeSummary
+    after: TreeSummary
+    entered: list[Link]
+    left: list[Link]
+    repriced: list[RepricedLink]
+
+
 @dataclass(slots=True)
 class Tree:
     version: int

@@ -5,11 +5,12 @@ import http.client
 import io
 import itertools
 import json
+import math
 import threading
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode
 
 from . import _model as model
@@ -43,10 +44,16 @@ _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
 }
 
 
+class SnapshotKey(NamedTuple):
+    version: int
+    cluster_id: str | None = None  # If set, no other cluster may answer.
+
+
 @dataclass(frozen=True)
 class ReadOptions:
     min_version: int | None = None
     consistency: model.Consistency | None = None  # None selects the client's default.
+    snapshot: SnapshotKey | None = None  # It alone answers, whatever the version floor is.
 
     def __post_init__(self) -> None:
         if self.consistency not in (None, "linearizable", "local"):
@@ -194,6 +201,16 @@ class Reader:
         request = Request("POST" if body else "GET", target, body, may_be_stale)
         return self._transport.send_request(request, RetryState(self._timeout_s))
 
+    def send_request(
+        self, method: str, target: str, max_timeout_s: float = math.inf
+    ) -> tuple[Any, Any]:
+        """Returns the headers and the JSON. It neither uses nor raises the version floor."""
+        return self._transport.fetch_response(
+            Request(method, target, b"" if method == "POST" else None),
+            RetryState(min(self._timeout_s, max_timeout_s)),
+            lambda headers, body: (headers, json.loads(body)),
+        )
+
     def read_json(
         self,
         path: str,
@@ -201,7 +218,7 @@ class Reader:
         body: bytes | None = None,
         **parameters: object,
     ) -> Any:
-        return self._send_read(path, parameters, body, options, _parse_json_response)[1]
+        return self.send_read(path, parameters, body, options, _parse_json_response)[1]
 
     def run_queries(
         self, queries: list[EncodedQuery], options: ReadOptions = ReadOptions()
@@ -236,7 +253,7 @@ class Reader:
 
     def export_tree(self, options: ReadOptions, **parameters: object) -> model.Tree:
         parameters["names"] = self.names_flag
-        version, body = self._send_read(
+        version, body = self.send_read(
             "/v1/tree/links", parameters, None, options, _parse_export_response
         )
         rows = csv.reader(io.TextIOWrapper(io.BytesIO(body), "utf-8", newline=""))
@@ -296,7 +313,7 @@ class Reader:
     def _await_version(self, version: int) -> None:
         self._transport.send_request(make_local_total_request(version), RetryState(self._timeout_s))
 
-    def _send_read(
+    def send_read(
         self,
         path: str,
         parameters: dict[str, object],
@@ -318,6 +335,8 @@ class Reader:
         fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
     ) -> tuple[int, Any]:
         """`fetch_answer` returns the headers, the version and the content of a response."""
+        if options.snapshot:
+            return self._read_snapshot(path, parameters, body, options, fetch_answer)
         floor = self.version_floor
         if options.min_version is not None:
             # The node must see the caller's value, which may be lost although the floor is not.
@@ -346,3 +365,27 @@ class Reader:
             # min_version was lower, or a linearizable read omits the rows of an open bulk run.
             # The floor exceeds this answer's version, so a local read at it loses no guarantee.
             parameters["min_version"], is_local = floor, True
+
+    def _read_snapshot(
+        self,
+        path: str,
+        parameters: dict[str, object],
+        body: bytes | None,
+        options: ReadOptions,
+        fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
+    ) -> tuple[int, Any]:
+        assert options.snapshot
+        parameters["at_version"] = options.snapshot.version
+        if options.min_version is not None:
+            parameters["min_version"] = convert_id("min_version", options.min_version)
+        target = f"{path}?{urlencode(parameters, quote_via=quote)}"
+        request = Request("POST" if body else "GET", target, body, may_be_stale=True)
+        headers, version, content = fetch_answer(request, RetryState(self._timeout_s))
+        cluster_id = headers["Spantree-Cluster-Id"]
+        if cluster_id and options.snapshot.cluster_id not in (None, cluster_id):
+            raise SpantreeError(
+                "snapshot_expired",
+                f"the snapshot is of the cluster with id {options.snapshot.cluster_id}, but the "
+                f"endpoint now belongs to cluster {cluster_id}",
+            )
+        return version, content

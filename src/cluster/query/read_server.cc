@@ -2,7 +2,9 @@
 
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
+#include "forest/tree_diff.h"
 #include "graph/array_codec.h"
+#include "io/struct_codec.h"
 
 namespace spantree {
 namespace {
@@ -50,6 +52,26 @@ wire::ClusterMessage ReadExportPage(const ForestView& view, SiteComponents* comp
   page.set_components(EncodeArray(rows));
   const TreeSummary summary = view.GetSummary();
   page.set_link_count(components != nullptr ? summary.site_count : summary.link_count);
+  if (next_offset) page.mutable_next()->set_offset(*next_offset);
+  return answer;
+}
+
+wire::ClusterMessage ReadDiffPage(const ForestView& old_view, const ForestView& new_view,
+                                  uint64_t offset, size_t link_count) {
+  TreeDiffPart part;
+  const std::optional<uint64_t> next_offset =
+      ReadTreeDiff(old_view, new_view, offset, link_count, part);
+  wire::ClusterMessage answer;
+  wire::ExportReply& page = *answer.mutable_export_reply();
+  page.set_version(new_view.GetVersion().value);
+  wire::ExportReply::Diff& diff = *page.mutable_diff();
+  const TreeDiffHeader header{old_view.GetVersion(), new_view.GetVersion(), old_view.GetSummary(),
+                              new_view.GetSummary()};
+  diff.set_header(std::string(GetStructBytes(header)));
+  diff.set_entered(EncodeArray(part.entered));
+  diff.set_left(EncodeArray(part.left));
+  diff.set_repriced(EncodeArray(part.repriced));
+  diff.set_repriced_at_old_costs(EncodeArray(part.repriced_at_old_costs));
   if (next_offset) page.mutable_next()->set_offset(*next_offset);
   return answer;
 }
@@ -167,6 +189,11 @@ void ForestReadServer::SendChanges(const Caller& caller, const PublishedReplica&
 
 void ForestReadServer::StartExport(const Caller& caller, const SharedView& view,
                                    const wire::ForestRequest::ExportCursor& cursor) {
+  if (cursor.has_diff_from_version()) {
+    const Result<SharedView> old_view = GetSnapshot(Version(cursor.diff_from_version()));
+    if (!old_view) return context_.SendAnswer(caller, old_view.error());
+    return SendExportPage(caller, {.view = view, .old_view = *old_view}, cursor);
+  }
   if (!cursor.has_component_max_cost()) return SendExportPage(caller, {view}, cursor);
   const auto memory =
       std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kRead);
@@ -184,6 +211,8 @@ void ForestReadServer::SendExportPage(const Caller& caller, const ExportSource& 
   context_.ComputeOnLane(
       Lane::kExport,
       [source, offset = cursor.offset(), max_row_count] {
+        if (source.old_view)
+          return ReadDiffPage(*source.old_view, *source.view, offset, max_row_count);
         return ReadExportPage(*source.view, source.components.get(), offset, max_row_count);
       },
       [this, caller, source, known_id = cursor.export_id(),
@@ -247,7 +276,10 @@ void ForestReadServer::ScheduleExportExpiry() {
     // Otherwise a slow or abandoned export would make the cluster refuse puts.
     const SharedView view = views_.published_view().GetReplica().view;
     std::erase_if(exports_, [&](const auto& entry) {
-      return (!view || !entry.second.source.view->SharesBaseWith(*view)) && context_.IsMemoryFull();
+      const ExportSource& source = entry.second.source;
+      const bool retains_base = !view || !source.view->SharesBaseWith(*view) ||
+                                (source.old_view && !source.old_view->SharesBaseWith(*view));
+      return retains_base && context_.IsMemoryFull();
     });
     ScheduleExportExpiry();
   });

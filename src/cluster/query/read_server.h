@@ -22,6 +22,7 @@ class ForestReadServer {
     SharedView view;
     std::shared_ptr<SiteComponents> components;  // Used on Lane::kExport. Null for links.
     std::shared_ptr<MemoryReservation> memory;   // Of `components`.
+    SharedView old_view;  // If set, the difference from it replaces the links.
   };
   struct PinnedExport {
     ExportSource source;

@@ -8,7 +8,8 @@ from ..history import History, Operation
 from .ordering import VersionTimeline
 from .report import Report
 from .results import RESULT_FUNCTIONS, compute_totals, has_fields
-from .what_if import compute_what_if
+from .snapshots import READ_KINDS as SNAPSHOT_READ_KINDS
+from .what_if import compute_diff, compute_what_if
 from .writes import Request, select_acknowledged
 
 
@@ -107,6 +108,16 @@ def check_epoch(
         report.expect("total_exact", is_exact, "expected total_cost", expected, epoch)
 
 
+def check_diff(
+    diff: Operation, before: Forest, after: Forest, exclusive: bool, report: Report
+) -> None:
+    expected = compute_diff(before, after)
+    if exclusive:
+        report.require_checks("diff_exact")
+        expected.update(before=compute_totals(before), after=compute_totals(after))
+    report.expect("diff_exact", has_fields(diff.response, expected), "expected", expected, diff)
+
+
 def find_last_known_version(history: History, requests: list[Request]) -> float:
     """Returns the version up to which every applied update is known."""
     starts = [each.start for each in requests if not each.is_sent_once and each.is_unresolved()]
@@ -123,11 +134,13 @@ def check_answers(history: History, requests: list[Request], report: Report) -> 
     last_known_version = find_last_known_version(history, requests)
     # (version, whether it is the answer's version rather than an epoch's from_version, answer)
     events = []
-    for answer in history.select_successes("read", "export", "epoch", "backup"):
+    for answer in history.select_successes(
+        "read", "export", "epoch", "backup", *SNAPSHOT_READ_KINDS
+    ):
         version = answer.get_version()
         if version <= last_known_version:
             events.append((version, True, answer))
-            if answer.kind == "epoch":
+            if answer.kind in ("epoch", "snapshot_diff"):
                 events.append((min(answer.response["from_version"], version), False, answer))
     events.sort(key=lambda event: event[:2])
     replay, exclusive = Replay(requests), history.manifest.exclusive
@@ -138,11 +151,13 @@ def check_answers(history: History, requests: list[Request], report: Report) -> 
             forests_before[id(answer)] = forest
             continue
         with report.catch_malformed_response(answer):
-            if answer.kind == "read":
+            if answer.kind in ("read", "snapshot_read"):
                 check_read(answer, forest, exclusive, report)
-            elif answer.kind == "export":
+            elif answer.kind in ("export", "snapshot_export"):
                 check_export(answer, forest, exclusive, report)
             elif answer.kind == "backup":
                 check_backup(answer, forest, events[-1][0], report)
+            elif answer.kind == "snapshot_diff":
+                check_diff(answer, forests_before.pop(id(answer)), forest, exclusive, report)
             else:
                 check_epoch(answer, forests_before.pop(id(answer)), forest, exclusive, report)

@@ -58,7 +58,16 @@ def check_client_order(operations: list[Operation], report: Report) -> None:
 
 
 def check_ordering(history: History, requests: list[Request], report: Report) -> None:
-    kinds = ("write", "read", "export", "epoch", "backup", "watch_probe")
+    kinds = (
+        "write",
+        "read",
+        "export",
+        "epoch",
+        "backup",
+        "watch_probe",
+        "snapshot_create",
+        "snapshot_diff",
+    )
     timeline = VersionTimeline(history.select_successes(*kinds))
     for request in requests:
         if request.successes:

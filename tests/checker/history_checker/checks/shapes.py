@@ -11,12 +11,24 @@ VERSION_FIELDS = {
     "export": ("version",),
     "backup": ("version",),
     "watch_probe": ("version",),
+    "snapshot_create": ("version", "ttl_s", "replica_count"),
+    "snapshot_read": ("version",),
+    "snapshot_export": ("version",),
+    "snapshot_diff": ("from_version", "version"),
     "epoch": ("from_version", "version"),
 }
 STAGED_VERSION_FIELDS = ("first_staged_version", "staged_version")
 STAGING_MODES = ("stage", "stage_last")
 # These requests are always valid, and depend on no retained history.
-VALID_KINDS = ("read", "export", "session", "site_lookup", "job_start", "job_finish")
+VALID_KINDS = (
+    "read",
+    "export",
+    "session",
+    "site_lookup",
+    "job_start",
+    "job_finish",
+    "snapshot_create",
+)
 
 
 def has_versions(operation: Operation) -> bool:

@@ -12,6 +12,7 @@ from .report import Report
 from .sessions import check_jobs, check_session_expiry, check_session_ids
 from .shapes import check_shapes
 from .site_names import check_site_names
+from .snapshots import check_snapshots
 from .totals import check_totals, check_watch_probes
 from .writes import check_writes, group_requests
 
@@ -31,6 +32,7 @@ def check_history(history: History, settle_s: float = DEFAULT_SETTLE_S) -> Repor
     check_watch_probes(history, report)
     periods = Periods(history, settle_s)
     check_availability(history, requests, periods, report)
+    check_snapshots(history, requests, periods, report)
     check_during_faults(history, requests, periods, report)
     check_bulk_visibility(history, requests, periods, report)
     if history.operations:

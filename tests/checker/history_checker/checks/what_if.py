@@ -14,6 +14,20 @@ def add_foreign_totals(totals: dict[str, Any], own: dict[str, Any], whole: dict[
     totals["total_cost"] = format_cost(cost + whole_cost - own_cost)
 
 
+def compute_diff(old: Forest, new: Forest) -> dict[str, Any]:
+    """Returns the three lists of links, each by id."""
+    before, after = ({link[1:]: link for link in each.links.values()} for each in (old, new))
+    return {
+        "entered": [format_link(after[key]) for key in sorted(after.keys() - before.keys())],
+        "left": [format_link(before[key]) for key in sorted(before.keys() - after.keys())],
+        "repriced": [
+            {**(format_link(after[key]) or {}), "old_cost": format_cost(before[key].cost)}
+            for key in sorted(before.keys() & after.keys())
+            if before[key] != after[key]
+        ],
+    }
+
+
 def compute_what_if(
     forest: Forest, rows: list[str], whole_totals: dict[str, Any] | None
 ) -> dict[str, Any]:
@@ -24,16 +38,9 @@ def compute_what_if(
     totals_before, totals_after = compute_totals(forest), compute_totals(changed)
     if whole_totals:
         add_foreign_totals(totals_after, totals_before, whole_totals)
-    before, after = ({link[1:]: link for link in each.links.values()} for each in (forest, changed))
     return {
         "before": whole_totals or totals_before,
         "after": totals_after,
-        "entered": [format_link(after[key]) for key in sorted(after.keys() - before.keys())],
-        "left": [format_link(before[key]) for key in sorted(before.keys() - after.keys())],
-        "repriced": [
-            {**(format_link(after[key]) or {}), "old_cost": format_cost(before[key].cost)}
-            for key in sorted(before.keys() & after.keys())
-            if before[key] != after[key]
-        ],
+        **compute_diff(forest, changed),
         "no_op_indexes": no_op_indexes,
     }

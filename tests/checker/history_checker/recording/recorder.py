@@ -16,7 +16,7 @@ from pathlib import Path
 
 from ..graph import UPDATE_FIELDS
 from ..history import IDS_PER_RECORD, Manifest, OperationLog, read_operations, write_manifest
-from . import analysis, guards, readers, streams
+from . import analysis, guards, readers, snapshots, streams
 from .bulk_writer import BulkWriter
 from .client import Client, Context, LoadOptions
 from .sessions import EndingSessionWriter
@@ -104,6 +104,8 @@ def run_readers(context: Context) -> None:
         partial(guards.run_guarded_requests, context),
         partial(streams.run_watch_probes, context),
         partial(streams.run_link_exports, context),
+        partial(snapshots.run_snapshot_client, context, read_count=4),
+        partial(snapshots.run_snapshot_client, context, read_count=40),
     ]
     for node in context.manifest.forest_nodes:
         tasks.append(partial(analysis.run_local_path_reader, context, node))

@@ -28,6 +28,7 @@ class HttpRequest:
     content_type: str = "application/json"
     # They replace the default headers; None removes one.
     headers: dict[str, str | None] = field(default_factory=dict)
+    method: str | None = None  # Replaces GET or POST.
 
 
 def read_json_body(response: http.client.HTTPResponse) -> Any:
@@ -70,7 +71,7 @@ class Transport:
             idle_since = self._idle_since.get(node)
             status = NO_RESPONSE
             connection.sock.settimeout(timeout_s)
-            method = "GET" if request.body is None else "POST"
+            method = request.method or ("GET" if request.body is None else "POST")
             body = request.body.encode() if isinstance(request.body, str) else request.body
             defaults = {"Content-Type": request.content_type, **get_authorization_headers()}
             headers = {name: value for name, value in (defaults | request.headers).items() if value}

@@ -1,0 +1,114 @@
+"""Snapshots of the tree, and their differences (docs/snapshots.md)."""
+
+import http.client
+import json
+from contextlib import suppress
+from typing import Any
+
+from . import _model as model
+from ._errors import SpantreeError
+from ._process import get_process_key
+from ._reader import Reader, ReadOptions, SnapshotKey
+from ._transport import Transport
+from ._tree_reads import TreeReads
+from ._values import convert_id, make_decoder
+
+_MAX_TTL_S = 3600
+# An attempt whose response is lost leaves a snapshot that nobody releases, so a creation asks for
+# no more than this and then renews.
+_MAX_INITIAL_TTL_S = 30
+_RELEASE_TIMEOUT_S = 3.0
+_DIFF_LISTS = ("entered", "left", "repriced")
+
+
+def _convert_ttl(ttl_s: int) -> int:
+    if not 1 <= (seconds := convert_id("ttl_s", ttl_s)) <= _MAX_TTL_S or isinstance(ttl_s, str):
+        raise ValueError(f"ttl_s {ttl_s!r} is not an integer between 1 and {_MAX_TTL_S}")
+    return seconds
+
+
+class Snapshot(TreeReads):
+    """The tree at `version`. It has the client's methods that read the tree. Thread-safe.
+
+    Once the snapshot has ended, they raise SpantreeError with the code snapshot_expired.
+    """
+
+    def __init__(
+        self, reader: Reader, transport: Transport, key: SnapshotKey, snapshot_id: str | None
+    ) -> None:
+        self.version = key.version
+        self._reader = reader
+        self._transport = transport
+        self._snapshot_key = key
+        self._snapshot_id = snapshot_id  # None if another client has created it.
+        self._process_key = get_process_key()
+
+    def __enter__(self) -> "Snapshot":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def renew(self, ttl_s: int = 300) -> None:
+        """Keeps the snapshot for at least `ttl_s` more seconds."""
+        target = f"/v1/snapshots/{self.version}/renew?ttl_s={_convert_ttl(ttl_s)}"
+        if self._snapshot_id:
+            target += f"&snapshot_id={self._snapshot_id}"
+        self._reader.send_request("POST", target)
+
+    def close(self) -> None:
+        """Releases the snapshot if this process has created it. If that fails, it expires."""
+        if self._snapshot_id and self._process_key == get_process_key():
+            target = f"/v1/snapshots/{self.version}?snapshot_id={self._snapshot_id}"
+            with suppress(SpantreeError):
+                self._reader.send_request("DELETE", target, _RELEASE_TIMEOUT_S)
+
+
+def create_snapshot(reader: Reader, transport: Transport, ttl_s: int) -> Snapshot:
+    initial_ttl_s = min(_convert_ttl(ttl_s), _MAX_INITIAL_TTL_S)
+    headers, fields = reader.send_request("POST", f"/v1/snapshots?ttl_s={initial_ttl_s}")
+    reader.check_cluster(headers)
+    reader.raise_floor(fields["version"])
+    reader.check_version_gap()
+    key = SnapshotKey(fields["version"], headers["Spantree-Cluster-Id"])
+    snapshot = Snapshot(reader, transport, key, fields["snapshot_id"])
+    if ttl_s > initial_ttl_s:
+        snapshot.renew(ttl_s)
+    return snapshot
+
+
+def open_snapshot(reader: Reader, transport: Transport, version: int) -> Snapshot:
+    version = convert_id("version", version)
+    headers, _ = reader.send_request("GET", f"/v1/tree?at_version={version}")
+    return Snapshot(reader, transport, SnapshotKey(version, headers["Spantree-Cluster-Id"]), None)
+
+
+def list_snapshots(reader: Reader) -> list[model.SnapshotInfo]:
+    return [
+        model.SnapshotInfo(*(int(fields[name]) for name in model.SnapshotInfo._fields))
+        for fields in reader.fetch_json("/v1/snapshots")["snapshots"]
+    ]
+
+
+def _parse_diff_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
+    diff, *parts, counts = (json.loads(line) for line in body.split(b"\n") if line)
+    for name in _DIFF_LISTS:
+        diff[name] = [link for part in parts for link in part[name]]
+        if counts.get(f"{name}_count") != len(diff[name]):
+            raise http.client.HTTPException(f"the diff is incomplete: {counts.get('error')}")
+        diff[name].sort(key=lambda link: int(link["link_id"]))
+    return headers, diff["version"], diff
+
+
+def _get_key(name: str, snapshot: Snapshot | int) -> SnapshotKey:
+    if isinstance(snapshot, Snapshot):
+        assert snapshot._snapshot_key
+        return snapshot._snapshot_key
+    return SnapshotKey(convert_id(name, snapshot))
+
+
+def diff_trees(reader: Reader, old: Snapshot | int, new: Snapshot | int | None) -> model.TreeDiff:
+    parameters = {"from_version": _get_key("old", old).version, "names": reader.names_flag}
+    options = ReadOptions(snapshot=None if new is None else _get_key("new", new))
+    _, diff = reader.send_read("/v1/tree/diff", parameters, None, options, _parse_diff_response)
+    return make_decoder(model.TreeDiff)(diff)

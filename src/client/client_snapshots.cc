@@ -1,0 +1,90 @@
+// The methods of Client for snapshots and diffs.
+#include <boost/json/parse.hpp>
+
+#include "client/client.h"
+#include "client/streams.h"
+#include "format/json_snapshots.h"
+
+namespace spantree {
+namespace {
+
+using boost::asio::awaitable;
+
+// A node waits this long for a replica that has to reach the version.
+constexpr Duration kReplicaAllowance = std::chrono::milliseconds(1500);
+// An attempt whose response is lost leaves a snapshot that nobody releases, so a creation asks for
+// no more than this and then renews.
+constexpr std::chrono::seconds kMaxInitialTtl(30);
+
+template <class Value>
+awaitable<Result<Value>> CallSnapshots(Transport& transport, HttpRequest request,
+                                       Value (*parse)(const boost::json::value&)) {
+  const auto response = co_await transport.SendWithRetries(
+      request, transport.GetAttemptTimeout(0) + kReplicaAllowance, nullptr);
+  co_return ParseResponse(response,
+                          [&](std::string_view text) { return parse(boost::json::parse(text)); });
+}
+
+awaitable<Result<SnapshotInfo>> SendRenewal(Transport& transport, Version version,
+                                            std::optional<uint64_t> snapshot_id,
+                                            std::chrono::seconds ttl) {
+  std::string target = fmt::format("/v1/snapshots/{}/renew?ttl_s={}", version, ttl.count());
+  if (snapshot_id) target += fmt::format("&snapshot_id={}", *snapshot_id);
+  return CallSnapshots(transport, {"POST", std::move(target)}, ParseSnapshot);
+}
+
+awaitable<Result<SnapshotInfo>> SendCreation(Transport& transport, std::chrono::seconds ttl) {
+  // The node refuses an invalid ttl before it creates anything.
+  const auto initial_ttl = ttl > kMaxSnapshotTtl ? ttl : std::min(ttl, kMaxInitialTtl);
+  const HttpRequest request{"POST", fmt::format("/v1/snapshots?ttl_s={}", initial_ttl.count())};
+  const Result<SnapshotInfo> snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+  if (!snapshot) co_return snapshot;
+  transport.RaiseVersionFloor(snapshot->version);
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
+  if (initial_ttl == ttl) co_return snapshot;
+  co_return co_await SendRenewal(transport, snapshot->version, snapshot->snapshot_id, ttl);
+}
+
+}  // namespace
+
+void Client::CreateSnapshot(std::chrono::seconds ttl, Callback<SnapshotInfo> callback) {
+  transport_->Spawn([&transport = *transport_, ttl] { return SendCreation(transport, ttl); },
+                    std::move(callback));
+}
+
+void Client::ListSnapshots(Callback<std::vector<SnapshotInfo>> callback) {
+  transport_->Spawn(
+      [&transport = *transport_] {
+        return CallSnapshots(transport, {"GET", "/v1/snapshots"}, ParseSnapshots);
+      },
+      std::move(callback));
+}
+
+void Client::RenewSnapshot(Version version, std::optional<uint64_t> snapshot_id,
+                           std::chrono::seconds ttl, Callback<SnapshotInfo> callback) {
+  transport_->Spawn(
+      [=, &transport = *transport_] { return SendRenewal(transport, version, snapshot_id, ttl); },
+      std::move(callback));
+}
+
+void Client::ReleaseSnapshot(Version version, std::optional<uint64_t> snapshot_id,
+                             Callback<std::vector<SnapshotInfo>> callback) {
+  std::string target = fmt::format("/v1/snapshots/{}", version);
+  if (snapshot_id) target += fmt::format("?snapshot_id={}", *snapshot_id);
+  transport_->Spawn(
+      [&transport = *transport_, target = std::move(target)] {
+        return CallSnapshots(transport, {"DELETE", target}, ParseSnapshots);
+      },
+      std::move(callback));
+}
+
+void Client::DiffTrees(Version from_version, DiffConsumer on_part,
+                       Callback<TreeDiffHeader> callback) {
+  transport_->Spawn(
+      [&transport = *transport_, from_version, on_part = std::move(on_part)] {
+        return StreamDiff(transport, from_version, on_part);
+      },
+      std::move(callback));
+}
+
+}  // namespace spantree

@@ -1,0 +1,248 @@
+// Snapshots of the tree under faults, resizing and a lack of memory.
+#include <gmock/gmock.h>
+
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+using Action = SnapshotCall::Action;
+using Snapshots = std::vector<SnapshotInfo>;
+
+Snapshots GetValue(const Result<Snapshots>& result) {
+  SPANTREE_CHECK(result.has_value(), "error={}", result.error().message);
+  return *result;
+}
+
+// Node 0 has the log, nodes 1 to 3 the forest, and node 4 the slot.
+class SnapshotScenario : public Scenario {
+ public:
+  explicit SnapshotScenario(uint64_t seed = 1, ClusterConfig config = MakeConfig())
+      : Scenario(std::move(config), seed) {}
+
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 3, 1));
+    config.options.links_per_export_page = 4;
+    return config;
+  }
+
+  Result<Snapshots> CallSnapshots(NodeId node, const SnapshotCall& call) {
+    return CallApi<Snapshots>(node, &Api::CallSnapshots, call);
+  }
+  Snapshots ListSnapshots() { return GetValue(CallSnapshots(0, {})); }
+  SnapshotInfo CreateSnapshot(std::chrono::seconds ttl = kMaxSnapshotTtl) {
+    return GetValue(CallSnapshots(0, {.action = Action::kCreate, .ttl = ttl})).at(0);
+  }
+
+  // Compares an export at `version` with the model. Returns its error, if any.
+  std::optional<wire::ErrorCode> CheckSnapshot(NodeId node, Version version) {
+    TreeSnapshot tree{version};
+    auto page = CallApi<ExportPage>(node, &Api::StartExport, ReadPoint::SelectSnapshot(version));
+    for (; page; page = CallApi<ExportPage>(node, &Api::ContinueExport, *page->next)) {
+      EXPECT_EQ(page->version, version);
+      for (const Link& link : page->links) tree.links[link.id] = link;
+      if (!page->next) break;
+    }
+    if (page) client().CheckTree(tree);
+    return GetErrorCode(page);
+  }
+  // Repeats it while it is unavailable.
+  std::optional<wire::ErrorCode> CheckSnapshotWithRetries(NodeId node, Version version) {
+    std::optional<wire::ErrorCode> code = wire::UNAVAILABLE;
+    for (int count = 0; count < 30 && (code == wire::UNAVAILABLE || code == wire::OVERLOADED);
+         ++count) {
+      if (count > 0) world().RunFor(500ms);
+      code = CheckSnapshot(node, version);
+    }
+    return code;
+  }
+
+  uint64_t CountReplicas(Version version) {
+    const Result<Snapshots> snapshots = CallSnapshots(0, {});
+    for (const SnapshotInfo& snapshot : snapshots ? *snapshots : Snapshots()) {
+      if (snapshot.version == version) return snapshot.replica_count;
+    }
+    return 0;
+  }
+  void WaitForReplicas(Version version, uint64_t replica_count) {
+    for (int count = 0; CountReplicas(version) != replica_count; ++count) {
+      ASSERT_LT(count, 300) << "version=" << version.value;
+      world().RunFor(200ms);
+    }
+  }
+
+  void IsolateNode(NodeId node) {
+    for (NodeId other = 0; other < cluster().GetNodeCount(); ++other) {
+      if (other != node) world().network().Partition({&node, 1}, {&other, 1});
+    }
+  }
+
+ private:
+  template <class Value, class Method, class Argument>
+  Result<Value> CallApi(NodeId node, Method method, Argument argument) {
+    return Await<Value>([&](const Callback<Value>& callback) {
+      const auto call_api = [=](Node& target, const Callback<Value>& respond) {
+        (target.GetApi().*method)(argument, respond);
+      };
+      cluster().Call<Value>(node, call_api, callback);
+    });
+  }
+};
+
+TEST(TreeSnapshotTest, SurvivesTheLossOfEachNodeInTurnUnderLoadOnALossyNetwork) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    SnapshotScenario scenario(seed, MakeScenarioConfig(ChooseRoles(3 + seed % 3)));
+    Workload workload(scenario.client(), {.max_write_delay = 20ms});
+    workload.Start();
+    NetworkOptions& network = scenario.world().network().options();
+    network.loss_probability = network.duplication_probability = network.delay_probability = 0.01;
+    std::vector<Version> versions;
+    for (NodeId node = 1; node < scenario.cluster().GetNodeCount(); ++node) {
+      const Version acknowledged_version = scenario.client().floor();
+      Result<Snapshots> created = Error{wire::UNAVAILABLE};
+      while (GetErrorCode(created) == wire::UNAVAILABLE)
+        created = scenario.CallSnapshots(node, {.action = Action::kCreate, .ttl = kMaxSnapshotTtl});
+      versions.push_back(GetValue(created).at(0).version);
+      EXPECT_GE(versions.back(), acknowledged_version);
+      scenario.GetMachine(node).CutPower();
+      for (const Version version : versions)
+        ASSERT_EQ(scenario.CheckSnapshotWithRetries(0, version), std::nullopt);
+      scenario.GetMachine(node).Start();
+      for (const Version version : versions) {
+        ASSERT_EQ(scenario.CheckSnapshotWithRetries(node, version), std::nullopt);
+        scenario.WaitForReplicas(version, 3);
+      }
+    }
+    network = {};
+    scenario.CheckRecovery(workload);
+  }
+}
+
+TEST(TreeSnapshotTest, AllReplicasPinOneVersionWhileEpochsCommit) {
+  SnapshotScenario scenario;
+  Workload workload(scenario.client(), {.max_write_delay = 2ms});
+  workload.Start();
+  scenario.world().network().options().max_latency = 5ms;
+  std::set<Version> versions;
+  for (int count = 0; count < 30; ++count) {
+    const Result<Snapshots> created = scenario.CallSnapshots(0, {Action::kCreate});
+    ASSERT_THAT(GetValue(created),
+                testing::ElementsAre(testing::Field(&SnapshotInfo::replica_count, 3)));
+    versions.insert(created->at(0).version);
+  }
+  EXPECT_GT(versions.size(), 10);
+}
+
+TEST(TreeSnapshotTest, FollowsTheForestToOtherNodes) {
+  SnapshotScenario scenario;
+  const Version version = scenario.CreateSnapshot().version;
+  scenario.CommitRandomRequests(5);
+  for (int count = 0; count < 3; ++count) scenario.AddNode(NodeRoles{.forest = true});
+  wire::AdminRequest request;
+  request.set_action(wire::AdminRequest::REMOVE);
+  for (const NodeId node : {1, 2, 3}) request.add_nodes(node);
+  ASSERT_TRUE(scenario.Administer(request));
+  scenario.WaitUntilSettled();
+  scenario.WaitForReplicas(version, 3);
+  EXPECT_EQ(scenario.CheckSnapshot(0, version), std::nullopt);
+}
+
+TEST(TreeSnapshotTest, IsolatedNodeAnswersOnlyFromItsOwnSnapshots) {
+  SnapshotScenario scenario;
+  const Version version = scenario.CreateSnapshot().version;
+  scenario.CommitRandomRequests(5);
+  scenario.IsolateNode(1);
+  scenario.world().RunFor(5s);
+  EXPECT_EQ(scenario.CheckSnapshot(1, version), std::nullopt);
+  // It has no cause to call the snapshot expired.
+  scenario.GetMachine(1).Crash();
+  scenario.GetMachine(1).Start();
+  scenario.world().RunFor(1s);
+  EXPECT_EQ(scenario.CheckSnapshot(1, version), wire::UNAVAILABLE);
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(1, {Action::kRenew, version})), wire::UNAVAILABLE);
+}
+
+TEST(TreeSnapshotTest, ReplicaLearnsOfARenewalThatItHasMissed) {
+  SnapshotScenario scenario;
+  const Version version = scenario.CreateSnapshot(10s).version;
+  scenario.CommitRandomRequests(5);
+  scenario.IsolateNode(1);
+  ASSERT_TRUE(scenario.CallSnapshots(0, {Action::kRenew, version}));
+  scenario.world().network().Heal();
+  scenario.world().RunFor(4s);
+  scenario.IsolateNode(1);
+  scenario.world().RunFor(10s);
+  EXPECT_EQ(scenario.CheckSnapshot(1, version), std::nullopt);
+}
+
+TEST(TreeSnapshotTest, DelayedMessagesDoNotExtendOrReviveASnapshot) {
+  SnapshotScenario scenario;
+  const Version expired_version = scenario.CreateSnapshot(5s).version;
+  scenario.CommitRandomRequests(1);
+  const Version released_version = scenario.CreateSnapshot().version;
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const bool is_between_replicas = envelope.sender.service == envelope.destination.service;
+    return is_between_replicas && envelope.message.cluster().has_tree_snapshot_reply()
+               ? Verdict::kHold
+               : Verdict::kDeliver;
+  });
+  scenario.world().RunFor(4500ms);
+  ASSERT_GT(scenario.world().network().GetHeldMessageCount(), 0);
+  ASSERT_TRUE(scenario.CallSnapshots(0, {Action::kRelease, released_version}));
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.world().network().ReleaseHeldMessages();
+  scenario.world().RunFor(600ms);
+  EXPECT_THAT(scenario.ListSnapshots(), testing::IsEmpty());
+  EXPECT_EQ(scenario.CheckSnapshot(4, expired_version), wire::SNAPSHOT_EXPIRED);
+  EXPECT_EQ(scenario.CheckSnapshot(4, released_version), wire::SNAPSHOT_EXPIRED);
+}
+
+TEST(TreeSnapshotTest, CreationNeedsTwoReplicasAndOtherwiseLeavesNothing) {
+  SnapshotScenario scenario;
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const auto& request = envelope.message.cluster().forest_request().tree_snapshot();
+    return request.action() == wire::TreeSnapshotRequest::PIN && envelope.destination.node != 1
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {Action::kCreate})), wire::UNAVAILABLE);
+  scenario.world().RunFor(5s);
+  EXPECT_THAT(scenario.ListSnapshots(), testing::IsEmpty());
+}
+
+TEST(TreeSnapshotTest, OldestSnapshotEndsBeforeAPutIsRefused) {
+  SnapshotScenario scenario;
+  const Version old_version = scenario.CreateSnapshot().version;
+  scenario.CommitRandomRequests(1);
+  const Version new_version = scenario.CreateSnapshot().version;
+  // The default threshold is 0.9.
+  const auto set_utilization = [&](double utilization) {
+    for (const NodeId node : {1, 2, 3}) scenario.GetMachine(node).SetMemoryUtilization(utilization);
+  };
+  set_utilization(0.895);
+  scenario.world().RunFor(100ms);
+  set_utilization(0.88);
+  EXPECT_EQ(scenario.CheckSnapshot(0, old_version), wire::SNAPSHOT_EXPIRED);
+  EXPECT_EQ(scenario.CheckSnapshot(0, new_version), std::nullopt);
+  const Link link{LinkId(1), SiteId(1), SiteId(2), Cost()};
+  ASSERT_TRUE(scenario.WriteOnce(0, {Update::MakePut(link)}));
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {Action::kCreate})), wire::MEMORY_FULL);
+  set_utilization(0.5);
+  EXPECT_TRUE(scenario.CallSnapshots(0, {Action::kCreate}));
+}
+
+TEST(TreeSnapshotTest, CountIsLimited) {
+  SnapshotScenario scenario;
+  SnapshotInfo snapshot;
+  for (int count = 0; count < 1024; ++count) snapshot = scenario.CreateSnapshot();
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {Action::kCreate})), wire::OVERLOADED);
+  ASSERT_TRUE(
+      scenario.CallSnapshots(0, {Action::kRelease, snapshot.version, snapshot.snapshot_id}));
+  EXPECT_TRUE(scenario.CallSnapshots(0, {Action::kCreate}));
+}
+
+}  // namespace
+}  // namespace spantree::sim
