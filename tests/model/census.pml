@@ -29,7 +29,13 @@ hidden byte is_census_complete, log_contains_evidence;
 #endif
 #define HAS_ENOUGH_ANSWERS(nodes) \
   (set_size[counted_answers & nodes] >= GET_CENSUS_SIZE(set_size[nodes]))
-#define HAS_CENSUS_QUORUM(nodes) (HAS_ENOUGH_ANSWERS(nodes) || (nodes & ~answers) == 0)
+/* RecoveryQuorum::ProvesMemberList. The real census then still needs two thirds of the nodes. */
+#define VOTERS_PROVE_LIST \
+  (ACCEPTS_LIST_PROOF && !HAS_TARGET && \
+   set_size[joined_nodes & OWN_VOTERS & ~choice] > \
+       (set_size[OWN_VOTERS] - 1) / 2 + LIST_PROOF_HAS_MARGIN * GET_MARGIN(set_size[OWN_VOTERS]))
+#define HAS_CENSUS_QUORUM(nodes) \
+  (HAS_ENOUGH_ANSWERS(nodes) || (nodes & ~answers) == 0 || VOTERS_PROVE_LIST)
 #define CENSUS_MAP entries[census_map_id]
 /* The exception of the fault model: nodes have joined since the candidate's map, and the census
  * completes only because all established nodes of that map have answered, one from an image. */
@@ -114,23 +120,24 @@ inline compare_evidence() {
 
 /* Sets is_census_complete if any set of reachable nodes completes the census. For each map that
  * the candidate can end with, it tries the largest set: all nodes that have neither a newer map
- * nor evidence that stops the election. The electors are always heard. */
+ * nor evidence that stops the election. The electors are always heard, apart from the silent ones
+ * in `choice`. */
 inline run_census() {
   compare_evidence();
   is_census_complete = false;
   for (census_map_id : maps[self] .. newest_id) {
-    answers = accepted_nodes & FILTER_NODES(HAS_NO_NEWER_MAP) & GET_NODES(CENSUS_MAP);
+    answers = accepted_nodes & FILTER_NODES(HAS_NO_NEWER_MAP) & GET_NODES(CENSUS_MAP) & ~choice;
     counted_answers = (COUNTS_ONLY_CONFIRMED -> answers & confirmed_nodes : answers);
     if
     :: USES_RELEASE_RULES ||
-       (CENSUS_MAP.map_id == census_map_id && (RECOVERY_ELECTORS & ~accepted_nodes) == 0 &&
+       (CENSUS_MAP.map_id == census_map_id && (RECOVERY_ELECTORS & ~choice & ~accepted_nodes) == 0 &&
         (census_map_id == maps[self] ||
          (IS_PREFIX(census_map_id, committed_id) && IS_PREFIX(census_map_id, logs[self]))) &&
         HAS_CENSUS_QUORUM(GET_NODES(CENSUS_MAP)) &&
         HAS_CENSUS_QUORUM(GET_ESTABLISHED_NODES(CENSUS_MAP)) &&
         !(LIMITS_FAULTS && EXCLUDES_IMAGE_OF_FORMER_MAP && RELIES_ON_IMAGE_OF_FORMER_MAP)) ->
       is_census_complete = true;
-      log_contains_evidence = LIMITS_FAULTS || ((answers | OWN_VOTERS) & ~covered_nodes) == 0;
+      log_contains_evidence = LIMITS_FAULTS || ((answers | OWN_VOTERS) & ~choice & ~covered_nodes) == 0;
       assert(log_contains_evidence)
     :: else
     fi

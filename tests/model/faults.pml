@@ -1,13 +1,15 @@
 /* Restarts, disk faults and the fault model. With LIMITS_FAULTS, at every moment:
  *
  * 1. The lost disks (old, empty or erased, and not active again) are a minority of the voters of
- *    the last committed list, and of a list that extends the committed log.
+ *    the last committed list, and of a list that extends the committed log. They are also at
+ *    most MAX_LOST_DISKS, unless that is 0.
  * 2. At most MAX_OLD_COPIES nodes run from a disk image, which is an old copy that its node cannot
  *    detect, and have not been confirmed again.
  *
  * Any number of other nodes are empty, stale or detected copies. census.pml has the one exception. */
 
-#define GET_MARGIN(voter_count) (voter_count < 5 -> 1 : (voter_count - 1) / 2)
+#define GET_MARGIN(voter_count) \
+  (MAX_LOST_DISKS > 0 -> MAX_LOST_DISKS : (voter_count < 5 -> 1 : (voter_count - 1) / 2))
 #define MAX_OLD_COPIES GET_MARGIN(MIN_VOTERS)
 
 #define TOLERATES_IMAGE(node) \
@@ -20,7 +22,9 @@
 #define CAN_ERASE_LOG \
   (logs[self] != 0 && !HAS(COMMITTED_ENTRY.voters, self) && HAS(losable_nodes, self))
 
-#define TOLERATES_ANOTHER_LOSS(voters) (2 * (set_size[lost_nodes & voters] + 1) < set_size[voters])
+#define TOLERATES_ANOTHER_LOSS(voters) \
+  (2 * (set_size[lost_nodes & voters] + 1) < set_size[voters] && \
+   (MAX_LOST_DISKS == 0 || set_size[lost_nodes & voters] < MAX_LOST_DISKS))
 
 inline update_losable_nodes() {
   losable_nodes = FIRST_NODES(COMMITTED_ENTRY.node_count);
@@ -46,19 +50,25 @@ inline become_follower(node) {
     is_recovery_candidate = false;
     granted_votes = 0;
     intact_votes = 0;
+    silent_electors = 0;
     unrestarted_voters = 0
   :: else
   fi
+}
+
+inline deactivate_member(node) {
+  REMOVE(active_nodes, node);
+  is_token_resumed = is_token_resumed && token_node != node
 }
 
 /* The votes and acknowledgements that the previous boot has sent still count. */
 inline restart_node() {
   become_follower(self);
 #if REJOINS_AFTER_RESTART
-  REMOVE(active_nodes, self);
+  deactivate_member(self);
 #endif
   REMOVE(unrestarted_voters, self);
-  refused_candidates[self] = 0;
+  rejoin_ids[self] = 0;
   for (peer : 0 .. NODE_COUNT - 1) { REMOVE(recovery_voters[peer], self) }
   if
   :: census_holder == self || (CENSUS_FOLLOWS_VOTER_BOOTS && census_holder != NO_NODE &&

@@ -11,6 +11,8 @@
 #include "replication.pml"
 #include "census.pml"
 #include "election.pml"
+#include "resume.pml"
+#include "symmetry.pml"
 
 /* The verifier prints only when it replays a counterexample. */
 #define RUN_ACTION(action) \
@@ -32,6 +34,15 @@ inline run_any_step() {
 #if HAS_INTACT_RESTARTS
   :: STEP(IS_IN_CLUSTER(self), restart_node())
 #endif
+#if MAX_TOKEN_COPIES > 0
+  :: STEP(CAN_LEAVE_TOKEN, stop_with_token())
+  :: STEP(CAN_RESUME, resume_with_token())
+  :: STEP(CAN_PROPOSE_INCARNATION, propose_incarnation())
+#endif
+#if MAX_REJOIN_ENTRIES > 0
+  :: NODE_STEP(IS_LEADER && rejoin_entry_count < MAX_REJOIN_ENTRIES, NEEDS_REJOIN_ENTRY,
+               propose_rejoin(choice))
+#endif
 
   :: NODE_STEP(IS_LEADER, NEEDS_ENTRIES, replicate_log(choice))
   :: NODE_STEP(IS_LEADER, CAN_ADMIT, admit_member(choice))
@@ -39,6 +50,9 @@ inline run_any_step() {
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_REMOVE, remove_voter(choice))
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_NAME_LEARNER, name_learner(choice))
   :: STEP(CAN_DROP_LEARNER, drop_learner())
+#if HAS_TARGET_ENTRIES
+  :: STEP(CAN_TOGGLE_TARGET, toggle_target())
+#endif
 #if MAX_REMOVALS > 0
   :: NODE_STEP(IS_LEADER && removal_count < MAX_REMOVALS, CAN_REMOVE_NODE,
                propose_node_removal(choice))
@@ -69,13 +83,13 @@ inline run_any_step() {
 
   :: CHOICE_STEP(CAN_CAMPAIGN && WINS_ORDINARY_ELECTION, CHOOSE_UNREACHABLE_VOTERS,
                  run_ordinary_election())
-  :: STEP(CAN_CAMPAIGN && WINS_RECOVERY_PRE_VOTE, run_recovery_election())
+  :: CHOICE_STEP(CAN_CAMPAIGN, CHOOSE_SILENT_ELECTORS, run_recovery_election())
 #if HAS_EARLY_CENSUS
   :: STEP(CAN_CAMPAIGN && census_holder == NO_NODE, run_early_census())
 #endif
 #if MAX_CANDIDACIES > 0
   :: STEP(CAN_START_CANDIDACY && HAS(active_nodes, self), start_candidacy(false))
-  :: STEP(CAN_START_CANDIDACY && WINS_RECOVERY_PRE_VOTE, start_recovery_candidacy())
+  :: CHOICE_STEP(CAN_START_CANDIDACY, CHOOSE_SILENT_ELECTORS, start_recovery_candidacy())
   :: STEP(CAN_VOTE, vote_for_candidate())
   :: STEP(HAS_WON_CANDIDACY, win_candidacy())
 #endif
@@ -89,6 +103,9 @@ active [NODE_COUNT] proctype run_node() {
       skip; /* A d_step cannot be the target of a jump. */
       d_step {
         advance_commit_index();
+#if USES_SYMMETRY
+        sort_nodes();
+#endif
         update_losable_nodes();
         choice = 0
       }

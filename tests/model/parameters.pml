@@ -34,6 +34,18 @@
 #ifndef MAX_CANDIDACIES
 #define MAX_CANDIDACIES 0 /* Elections in which each vote and the count are separate steps. */
 #endif
+#ifndef MAX_REJOIN_ENTRIES
+#define MAX_REJOIN_ENTRIES 0 /* 0: a round of heartbeats replaces the entry of an admission. */
+#endif
+#ifndef MAX_TOKEN_COPIES
+#define MAX_TOKEN_COPIES 0 /* Of the one resume token of an execution. The protocol has 1. */
+#endif
+#ifndef MAX_LOST_DISKS
+#define MAX_LOST_DISKS 0 /* LogMembers.max_lost_disk_count. 0 is any minority of the voters. */
+#endif
+#ifndef MAX_SILENT_ELECTORS
+#define MAX_SILENT_ELECTORS 0 /* Electors that a recovery election may omit. */
+#endif
 #ifndef MAX_DISK_FAULTS
 #define MAX_DISK_FAULTS 0 /* Old and empty disks in one execution. 0 is unlimited. */
 #endif
@@ -66,6 +78,9 @@
 #ifndef HAS_REMOVAL_CONFIRMATIONS
 #define HAS_REMOVAL_CONFIRMATIONS 0 /* 0: every node is down when it is removed. */
 #endif
+#ifndef HAS_TARGET_ENTRIES
+#define HAS_TARGET_ENTRIES 0 /* 0: no list only sets or clears the target of a change. */
+#endif
 #ifndef HAS_EARLY_CENSUS
 #define HAS_EARLY_CENSUS 0 /* 0: the census and the pre-vote are one step. */
 #endif
@@ -77,12 +92,26 @@
 #define MINIMIZES_RECORDS 0
 #endif
 
+/* 1: states that differ only in the ids of the nodes are merged; see symmetry.pml. */
+#ifndef USES_SYMMETRY
+#define USES_SYMMETRY 0
+#endif
+
 /* Protocol rules. USES_RELEASE_RULES=1 selects those of release 0.1.0. */
 #ifndef USES_RELEASE_RULES
 #define USES_RELEASE_RULES 0
 #endif
 #ifndef REJOINS_AFTER_RESTART
 #define REJOINS_AFTER_RESTART 1
+#endif
+#ifndef RECOVERY_VOTE_DEACTIVATES
+#define RECOVERY_VOTE_DEACTIVATES 1
+#endif
+#ifndef TOKEN_HAS_POSITION
+#define TOKEN_HAS_POSITION 1 /* 0: the token resumes a member with any disk image. */
+#endif
+#ifndef CHECKS_INCARNATION
+#define CHECKS_INCARNATION 1
 #endif
 #ifndef POLLS_LEARNERS
 #define POLLS_LEARNERS (!USES_RELEASE_RULES)
@@ -110,6 +139,12 @@
 #endif
 #ifndef CENSUS_HAS_MARGIN
 #define CENSUS_HAS_MARGIN 1
+#endif
+#ifndef ACCEPTS_LIST_PROOF
+#define ACCEPTS_LIST_PROOF HAS_TARGET_ENTRIES /* The proof relies on those entries. */
+#endif
+#ifndef LIST_PROOF_HAS_MARGIN
+#define LIST_PROOF_HAS_MARGIN 1
 #endif
 #ifndef CENSUS_FOLLOWS_VOTER_BOOTS
 #define CENSUS_FOLLOWS_VOTER_BOOTS 1
@@ -155,4 +190,12 @@
 /* 1: report a recovery election after the last change and with a lost disk as a violation. */
 #ifndef REPORTS_RECOVERY
 #define REPORTS_RECOVERY 0
+#endif
+/* 1: the same for a recovery election of restarted members, with a silent one and a lost disk. */
+#ifndef REPORTS_PARTIAL_RECOVERY
+#define REPORTS_PARTIAL_RECOVERY 0
+#endif
+/* 1: the same for an ordinary election that needs the vote of a resumed member. */
+#ifndef REPORTS_RESUMED_VOTE
+#define REPORTS_RESUMED_VOTE 0
 #endif

@@ -11,7 +11,8 @@
 #define MAX_MAP_ENTRIES MAX_REMOVALS
 #endif
 #define ENTRY_CAPACITY \
-  (2 + MAX_LISTS + MAX_WRITES + MAX_ELECTIONS + MAX_CANDIDACIES + MAX_MAP_ENTRIES)
+  (2 + MAX_LISTS + MAX_WRITES + MAX_ELECTIONS + MAX_CANDIDACIES + MAX_MAP_ENTRIES + \
+   MAX_TOKEN_COPIES + MAX_REJOIN_ENTRIES)
 #if NODE_COUNT > 7 || ENTRY_CAPACITY > 15
 #error "the bit masks require NODE_COUNT <= 7 and ENTRY_CAPACITY <= 15"
 #endif
@@ -35,6 +36,12 @@
 #define ARE_CHANGES_DONE (list_count == MAX_LISTS && committed_id == newest_id)
 #define GET_GATE_ID(entry) (GATE_COVERS_LEADER_TERM -> entry.gate_id : entry.list_id)
 #define OWN_VOTERS LAST_ENTRY(self).voters
+#if HAS_TARGET_ENTRIES
+#define HAS_TARGET LAST_ENTRY(self).has_target
+#else
+/* A list with learners or of MAX_VOTERS has a target; any other may lack one. */
+#define HAS_TARGET (set_size[OWN_VOTERS] >= MAX_VOTERS || LAST_ENTRY(self).learners != 0)
+#endif
 /* Raft::ListRecoveryElectors. At best, the node knows of every commit of its last list. */
 #define GET_RECOVERY_ELECTORS(entry) \
   (entry.voters | (POLLS_LEARNERS -> entry.learners : 0) | \
@@ -54,11 +61,13 @@ typedef Entry {
   byte timeline; /* The id of the first entry of the last recovery election. */
   byte voters;
   byte learners;
+  bool has_target;
   byte unwitnessed_voters;
   byte list_id; /* The last entry with a member list. */
   byte previous_list_id;
   byte gate_id; /* The later of list_id and the first entry of the term. */
   byte proven_id; /* The gate_id before list_id: a lower bound of LogMembers.commit_index. */
+  bool retires_token; /* It or an ancestor starts a later incarnation of token_node. */
   byte map_id; /* The last entry that changed one of the next three fields, or 0. */
   byte removed_nodes;
   byte node_count;
@@ -83,7 +92,7 @@ byte leaders;
 byte serving_leaders;                /* They have committed an entry of their term. */
 byte acknowledgers[NODE_COUNT];      /* Of a leader's last entry, until it commits. */
 byte recovery_voters[NODE_COUNT];    /* They become active with this leader's first entry. */
-byte refused_candidates[NODE_COUNT]; /* Raft::CanCastOrdinaryVote */
+byte rejoin_ids[NODE_COUNT];         /* The entry that admits the current boot, or 0. */
 byte census_holder = NO_NODE;        /* It has completed a census, and has not used it. */
 
 /* What the gates have seen a majority store. Keeping it across leaders only adds executions. */
@@ -100,6 +109,17 @@ bool is_recovery_candidate;
 byte granted_votes;
 byte intact_votes;
 byte unrestarted_voters; /* Their boot nonces are those of the pre-vote. */
+byte silent_electors;
+
+/* The one resume token. */
+byte token_node = NO_NODE;
+byte token_copy_count, token_log, token_term;
+bool is_token_resumed; /* token_node is active because of it. */
+bool has_proposed_incarnation;
+/* IncarnationTable::IsRetired, in the log of `other_node`. */
+#define IS_RETIRED(node, other_node) \
+  (CHECKS_INCARNATION && is_token_resumed && node == token_node && \
+   LAST_ENTRY(other_node).retires_token)
 
 /* Known only to the fault model. */
 byte lost_nodes;
@@ -107,7 +127,7 @@ byte old_copy_nodes;
 byte losable_nodes; /* Derived by update_losable_nodes. */
 
 byte list_count, write_count, join_count, establishment_count, removal_count;
-byte election_count, candidacy_count, disk_fault_count;
+byte election_count, candidacy_count, disk_fault_count, rejoin_entry_count;
 
 /* The nondeterministic argument of the current step, and 0 between steps. */
 byte choice;

@@ -15,6 +15,11 @@ MOVED_VOTER = (
 )
 REMOVED_HALF = f"{MOVED_VOTER} MAX_REMOVALS=2"
 FORMER_MEMBERS = f"{LATE_FAULTS} MAX_DISK_FAULTS=2 HAS_LOG_ERASURE=0 HAS_RECOVERY_OF_LATER_LISTS=0"
+SAME_LIST = "MAX_LISTS=0 MINIMIZES_RECORDS=1 USES_SYMMETRY=1"
+FOUR_OF_FIVE = f"{SAME_LIST} NODE_COUNT=5 FOUNDER_COUNT=5 MAX_SILENT_ELECTORS=1 MAX_LOST_DISKS=1"
+DELAYED_FOUR_OF_FIVE = f"{FOUR_OF_FIVE} MAX_DISK_FAULTS=1 MAX_CANDIDACIES=1"
+SIX_OF_SEVEN = f"{SAME_LIST} NODE_COUNT=7 FOUNDER_COUNT=7 MAX_SILENT_ELECTORS=1 MAX_LOST_DISKS=2"
+ONE_TOKEN = f"{SAME_LIST} NODE_COUNT=3 HAS_INTACT_RESTARTS=1 MAX_WRITES=1 MAX_TOKEN_COPIES=1"
 
 
 def find_violation(configuration):
@@ -72,6 +77,11 @@ SAFE_CONFIGURATIONS = {
     "confirmed_removal_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 HAS_REMOVAL_CONFIRMATIONS=1",
     "half_of_the_nodes_removed": f"{REMOVED_HALF} HAS_REMOVAL_CONFIRMATIONS=1",
     "unlimited_faults": f"{UNLIMITED_FAULTS} MAX_WRITES=1 HAS_EARLY_STORES=1",
+    "four_of_five": f"{FOUR_OF_FIVE} MAX_WRITES=1 MAX_ELECTIONS=1 MAX_DISK_FAULTS=1",
+    "four_of_five_with_delayed_votes": f"{DELAYED_FOUR_OF_FIVE} MAX_REJOIN_ENTRIES=1",
+    "six_of_seven": f"{SIX_OF_SEVEN} MAX_WRITES=1 MAX_DISK_FAULTS=2",
+    "resume_token": ONE_TOKEN,
+    "voters_prove_their_list": "NODE_COUNT=4 HAS_TARGET_ENTRIES=1 MAX_LISTS=3 MAX_DISK_FAULTS=2",
 }
 
 
@@ -102,6 +112,10 @@ CONFIGURATIONS_BY_RULE = {
     "STORES_REMOVAL_BEFORE_CONFIRMING": SAFE_CONFIGURATIONS["confirmed_removal_and_image"],
     "TRACKS_UNWITNESSED_VOTERS": SAFE_CONFIGURATIONS["removed_node_and_image"],
     "GATE_ALWAYS_NEEDS_MAJORITY": REMOVED_HALF,
+    "LIST_PROOF_HAS_MARGIN": SAFE_CONFIGURATIONS["voters_prove_their_list"],
+    "TOKEN_HAS_POSITION": ONE_TOKEN,
+    "CHECKS_INCARNATION": ONE_TOKEN,
+    "RECOVERY_VOTE_DEACTIVATES": f"{ONE_TOKEN} MAX_ELECTIONS=1",
     # A clause of the fault model.
     "EXCLUDES_IMAGE_OF_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
     "INITIAL_NODE_COUNT=3",
@@ -112,6 +126,35 @@ CONFIGURATIONS_BY_RULE = {
 def test_acknowledged_entry_is_lost_without_rule(rule):
     result = find_violation(f"{CONFIGURATIONS_BY_RULE[rule]} {rule}=0")
     assert result.violated_assertion == LOST_ENTRY_ASSERTION
+
+
+def test_four_of_five_voters_lose_an_acknowledged_entry_with_two_lost_disks():
+    """With five nodes, the census would need all five."""
+    result = find_violation(
+        f"{FOUR_OF_FIVE} NODE_COUNT=7 USES_SYMMETRY=0 MAX_WRITES=1 MAX_LOST_DISKS=2 "
+        "MAX_DISK_FAULTS=2"
+    )
+    assert result.violated_assertion == LOST_ENTRY_ASSERTION
+
+
+def test_token_that_is_redeemed_twice_loses_an_acknowledged_entry():
+    result = find_violation(f"{ONE_TOKEN} MAX_TOKEN_COPIES=2")
+    assert result.violated_assertion == LOST_ENTRY_ASSERTION
+    assert count_steps(result, "resume_with_token") == 2
+
+
+def test_term_has_two_leaders_if_an_admission_needs_no_entry():
+    assert find_violation(DELAYED_FOUR_OF_FIVE).violated_assertion == "term_has_one_leader"
+
+
+def test_partial_recovery_election_with_a_lost_disk_is_reachable():
+    result = find_violation(f"{FOUR_OF_FIVE} HAS_INTACT_RESTARTS=1 REPORTS_PARTIAL_RECOVERY=1")
+    assert result.violated_assertion == "recovery_is_unreachable"
+
+
+def test_election_that_needs_a_resumed_member_is_reachable():
+    result = find_violation(f"{ONE_TOKEN} REPORTS_RESUMED_VOTE=1")
+    assert result.violated_assertion == "resumed_vote_is_unreachable"
 
 
 def test_disks_of_removed_nodes_need_not_count_as_images():
