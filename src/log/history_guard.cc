@@ -138,8 +138,14 @@ std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers
                      authority_.DescribeNodes(ListLogMembers(known)), kLostEntriesRemedy);
 }
 
-bool HistoryGuard::PermitsRecovery(const RaftLog& log, uint64_t boots_hash, Term term) {
-  const RecoveryAttempt attempt{boots_hash, GetLastLogHeader(log).version.value, term};
+bool HistoryGuard::PermitsResumption(const ResumeToken& token) const {
+  return !witness_.GetRefusal() && !authority_.IsRestoredCopy() &&
+         GetLastTimeline(witness_.GetHistory()).id() == token.timeline_id;
+}
+
+bool HistoryGuard::PermitsRecovery(const RaftLog& log, const RecoverySummary& summary, Term term) {
+  const RecoveryAttempt attempt{summary.boots_hash, GetLastLogHeader(log).version.value, term,
+                                summary.proves_member_list};
   obstacle_ = FindNewerMembers(log.GetMembers(log.GetLastIndex()));
   if (!obstacle_) obstacle_ = authority_.FindObstacle(attempt);
   const wire::History evidence = witness_.GetHistory();

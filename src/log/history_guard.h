@@ -31,8 +31,10 @@ class HistoryGuard {
   // log's own. Discards the uncommitted entries that the Witness contradicts. Throws IoError for
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
+  // False if the evidence of the node shows that the member must rejoin despite `token`.
+  bool PermitsResumption(const ResumeToken& token) const;
   // As in RaftConfig.
-  bool PermitsRecovery(const RaftLog& log, uint64_t boots_hash, Term term);
+  bool PermitsRecovery(const RaftLog& log, const RecoverySummary& summary, Term term);
   void CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const;
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;

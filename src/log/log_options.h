@@ -1,11 +1,14 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "graph/ids.h"
 #include "io/runtime.h"
 
 namespace spantree {
+
+class ResumeTokenStore;
 
 // When payloads travel as streams (docs/log.md). All values are positive.
 struct RelayOptions {
@@ -68,6 +71,8 @@ struct LogOptions {
   uint64_t checkpoint_reserve_bytes = 0;
   PutLimit put_limit;  // It changes at run time.
   RelayOptions relay;
+  // Of this node. If it is null, the member rejoins after every start.
+  std::shared_ptr<ResumeTokenStore> resume_token_store;
 };
 
 }  // namespace spantree

@@ -52,6 +52,10 @@ LogService::~LogService() = default;
 void LogService::StartReplica(bool erases_log) {
   Runtime& runtime = context_->rpc.runtime();
   context_->known_members = GetMembers();
+  // A replica that is replaced within a process has found its log invalid, so it must rejoin.
+  if (replica_ && context_->options.resume_token_store) {
+    context_->options.resume_token_store->StoreToken(std::nullopt);
+  }
   replica_.reset();
   disk_ = std::make_unique<LogDisk>(runtime, context_->options, context_->witness.cluster_id());
   disk_->Recover(erases_log, [this](StoredLog stored) {
@@ -146,9 +150,10 @@ void LogService::SetBulkVersionLimit(Version version) {
   replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetBulkVersionLimit(version); });
 }
 
-void LogService::ChangeMembers(const std::vector<NodeId>& target) {
+void LogService::ChangeMembers(const std::vector<NodeId>& target, uint32_t max_lost_disk_count) {
   if (!replica_) return;
-  replica_->UseRaft([&](Raft& raft) { raft.ChangeMembers({target.begin(), target.end()}); });
+  replica_->UseRaft(
+      [&](Raft& raft) { raft.ChangeMembers({target.begin(), target.end()}, max_lost_disk_count); });
 }
 
 void LogService::SetWitnessedIndex(uint64_t index, uint64_t majority_index) {

@@ -80,9 +80,9 @@ class LogService {
   // effect if `placement_revision` is the latest revision.
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
   // Makes the nonempty `target` the voters, one addition or removal at a time, and replaces an
-  // earlier target. Repeat it until GetFinalVoters(GetMembers()) equals `target`. A node's replica
+  // earlier target. Repeat it until IsFinalList is true for GetMembers(). A node's replica
   // must keep running while IsLogMember(GetMembers(), node).
-  void ChangeMembers(const std::vector<NodeId>& target);
+  void ChangeMembers(const std::vector<NodeId>& target, uint32_t max_lost_disk_count = 0);
   // As Raft::SetWitnessedIndex. Each step of a member change waits for it.
   void SetWitnessedIndex(uint64_t index, uint64_t majority_index = 0);
   // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.

@@ -38,6 +38,7 @@ LogState::LogState(const Snapshot& snapshot)
   placement_ = state.placement();
   members_ = snapshot.members;
   history_ = snapshot.history;
+  incarnations_ = IncarnationTable(snapshot.incarnations);
   restore_ = state.restore();
   last_delta_hash_ = state.last_delta_hash();
   forced_recovery_count_ = state.forced_recovery_count();
@@ -58,13 +59,15 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   *state.mutable_placement() = placement_;
   *state.mutable_members() = members_;
   *state.mutable_history() = history_;
+  *state.mutable_incarnations() = incarnations_.Encode();
   *state.mutable_restore() = restore_;
   state.set_last_delta_hash(last_delta_hash_);
   state.set_forced_recovery_count(forced_recovery_count_);
   if (first_release_recovery_) *state.mutable_first_release_recovery() = *first_release_recovery_;
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
-  return std::make_shared<const Snapshot>(
-      Snapshot{ToEntryHeader(last_header_), state.SerializeAsString(), members_, history_});
+  return std::make_shared<const Snapshot>(Snapshot{ToEntryHeader(last_header_),
+                                                   state.SerializeAsString(), members_, history_,
+                                                   state.incarnations()});
 }
 
 wire::LogBounds LogState::GetBounds() const {
@@ -167,6 +170,7 @@ void LogState::ApplyCommand(const Entry& entry) {
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", header.index);
   if (command.has_members()) members_ = command.members();
+  incarnations_.RecordCommand(entry.header.GetPosition(), command, members_);
   if (command.has_timeline()) {
     forced_recovery_count_ +=
         command.timeline().forced_count() - GetLastTimeline(history_).forced_count();

@@ -5,6 +5,7 @@
 #include "log/catalog.h"
 #include "log/log_header.h"
 #include "log/session_table.h"
+#include "raft/incarnation_table.h"
 
 namespace spantree {
 
@@ -50,6 +51,7 @@ class LogState {
   wire::Placement placement_;
   wire::LogMembers members_;
   wire::History history_;  // Only its timelines.
+  IncarnationTable incarnations_;
   wire::Restore restore_;
   uint64_t last_delta_hash_ = 0;
   uint64_t forced_recovery_count_ = 0;

@@ -21,11 +21,12 @@ inline constexpr std::string_view kRestoredCopyRemedy =
     "directories. If the copies are current, as after a move to another disk, stop all nodes and "
     "run `spantree recover` on them";
 
-// A recovery election for which all voters have granted their pre-vote.
+// A recovery election for which enough voters have granted their pre-vote.
 struct RecoveryAttempt {
-  uint64_t boots_hash = 0;    // Of the voters' boot nonces.
-  uint64_t last_version = 0;  // In the candidate's log.
-  uint64_t term = 0;          // The candidate's.
+  uint64_t boots_hash = 0;          // Of the voters' boot nonces.
+  uint64_t last_version = 0;        // In the candidate's log.
+  uint64_t term = 0;                // The candidate's.
+  bool proves_member_list = false;  // As in RecoverySummary.
 };
 
 class RecoveryAuthority {

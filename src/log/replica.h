@@ -53,6 +53,8 @@ class Replica {
 
  private:
   RaftConfig MakeRaftConfig();
+  std::optional<ResumeToken> LoadResumeToken() const;
+  void UpdateResumeToken();
   void HandleTick();
   void UpdateMajorityTime();
   void UpdateStorageState();
@@ -83,6 +85,7 @@ class Replica {
   LogValidity validity_ = LogValidity::kValid;
   MemberWatcher member_watcher_{context_.failure_monitor};
   Raft raft_;
+  std::optional<ResumeToken> stored_token_ = raft_.MakeResumeToken();
   LogComparison log_comparison_{rpc_, raft_, context_.witness, context_.authority,
                                 has_records_without_origin_};
   LogState committed_;

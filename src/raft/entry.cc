@@ -45,7 +45,7 @@ std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded) {
   SPANTREE_CHECK(snapshot.ParseFromString(encoded), "byte_count={}", encoded.size());
   return std::make_shared<const Snapshot>(
       Snapshot{DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded),
-               snapshot.members(), snapshot.history()});
+               snapshot.members(), snapshot.history(), snapshot.incarnations()});
 }
 
 wire::LogPosition EncodePosition(LogPosition position) {

@@ -70,12 +70,15 @@ struct Entry {
   std::string_view GetBody() const;
 };
 
+using EncodedIncarnations = google::protobuf::RepeatedPtrField<wire::MemberIncarnation>;
+
 // The state after the entries through `last_header`, which are discarded.
 struct Snapshot {
   EntryHeader last_header;
-  std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
-  wire::LogMembers members;  // A copy from `encoded`.
-  wire::History history;     // The same.
+  std::string encoded;               // A wire::LogSnapshot; empty for the initial state.
+  wire::LogMembers members;          // A copy from `encoded`.
+  wire::History history;             // The same.
+  EncodedIncarnations incarnations;  // The same.
 };
 
 // Returns the entry that follows `previous` and has its application_state.

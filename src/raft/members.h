@@ -12,8 +12,10 @@ namespace spantree {
 inline constexpr int kRevisionBitsPerRecovery = 32;
 
 // `founders` is in ascending order.
-inline wire::LogMembers MakeFoundingMembers(const std::vector<NodeId>& founders) {
+inline wire::LogMembers MakeFoundingMembers(const std::vector<NodeId>& founders,
+                                            uint32_t max_lost_disk_count = 0) {
   wire::LogMembers members;
+  members.set_max_lost_disk_count(max_lost_disk_count);
   members.mutable_voters()->Assign(founders.begin(), founders.end());
   return members;
 }
@@ -37,6 +39,21 @@ inline std::vector<NodeId> ListLogMembers(const wire::LogMembers& members) {
 // Returns the voters that remain once the change in progress, if any, is complete.
 inline const auto& GetFinalVoters(const wire::LogMembers& members) {
   return members.target().empty() ? members.voters() : members.target();
+}
+
+// True if `members` has these values once the change in progress, if any, is complete.
+template <class Voters>
+bool IsFinalList(const wire::LogMembers& members, const Voters& voters,
+                 uint32_t max_lost_disk_count) {
+  return std::ranges::equal(voters, GetFinalVoters(members)) &&
+         max_lost_disk_count == members.max_lost_disk_count();
+}
+
+// Returns how many lost disks the recovery election and the census allow for: at least 1.
+inline size_t GetMaxLostDiskCount(const wire::LogMembers& members) {
+  const size_t minority_size = std::max(1, (members.voters_size() - 1) / 2);
+  const size_t stored_count = members.max_lost_disk_count();
+  return stored_count == 0 ? minority_size : std::min(stored_count, minority_size);
 }
 
 }  // namespace spantree

@@ -17,7 +17,7 @@ bool HasProspectiveTerm(const wire::RaftMessage& message) {
 
 }  // namespace
 
-Raft::Raft(RaftConfig config, StoredLog stored)
+Raft::Raft(RaftConfig config, StoredLog stored, const std::optional<ResumeToken>& token)
     : config_(std::move(config)),
       random_(config_.boot_nonce),
       log_(std::move(stored.snapshot), std::move(stored.entries)),
@@ -27,6 +27,7 @@ Raft::Raft(RaftConfig config, StoredLog stored)
       // The election needs the addresses of the voters, which are in the state committed by then.
       commit_index_(
           std::max(log_.GetSnapshotIndex(), log_.GetMembers(log_.GetLastIndex()).commit_index())),
+      activation_(config_.self, token, hard_state_, log_),
       voted_for_(config_.self) {
   SPANTREE_CHECK(config_.boot_nonce != 0, "self={}", config_.self);
   // Entries without a term mean that the term file is corrupt, not that the disk is new.
@@ -97,7 +98,7 @@ void Raft::HandleDurableBatch(const WriteBatch& batch) {
 }
 
 bool Raft::IsCurrent() const {
-  return !is_rejoining_ && HasLiveLeader() && HasCommittedInTerm() &&
+  return !is_rejoining() && HasLiveLeader() && HasCommittedInTerm() &&
          follower_.lagging_ticks <= kMaxLaggingTicks;
 }
 
@@ -109,7 +110,10 @@ wire::RaftMessage& Raft::AddMessage(NodeId destination) {
   wire::RaftMessage& message = output_.messages.emplace_back(destination).body;
   message.set_term(term());
   message.set_boot_nonce(config_.boot_nonce);
-  message.set_is_rejoining(is_rejoining_);
+  message.set_is_rejoining(is_rejoining());
+  if (const std::optional<LogPosition> incarnation = activation_.GetResumedIncarnation()) {
+    *message.mutable_resumed_incarnation() = EncodePosition(*incarnation);
+  }
   return message;
 }
 
@@ -135,10 +139,16 @@ void Raft::BecomeFollower() {
   transfer_.reset();
 }
 
-void Raft::FinishRejoining() {
-  is_rejoining_ = false;
+void Raft::FinishRejoining(LogPosition incarnation) {
+  activation_.Activate(incarnation);
   hard_state_.lost_position = {};
   voted_for_ = leader_;  // A previous boot may have voted in this term.
+}
+
+bool Raft::IsActiveSender(NodeId sender, const wire::RaftMessage& message) const {
+  return !message.is_rejoining() &&
+         !(message.has_resumed_incarnation() &&
+           log_.GetIncarnations().IsRetired(sender, DecodePosition(message.resumed_incarnation())));
 }
 
 }  // namespace spantree

@@ -3,10 +3,10 @@
 // single-server membership changes and leadership transfer. No decision that affects safety depends
 // on time.
 //
-// A member starts as *rejoining*, because its disk may be old, empty or damaged. It stores entries,
-// but counts toward no majority until either
+// A member starts as *rejoining*, because its disk may be old, empty or damaged, unless a resume
+// token proves otherwise. It stores entries, but counts toward no majority until either
 //  - it stores an entry that a leader appended for this boot and committed without it, or
-//  - it stores the first entry of a leader for which *all* members voted (a recovery election).
+//  - it stores the first entry of a leader that a RecoveryQuorum elected (a recovery election).
 //    That entry starts a timeline, and needs the consent of the rest of the cluster.
 // docs/log.md has the safety argument. Single-threaded.
 #pragma once
@@ -16,9 +16,11 @@
 #include <set>
 
 #include "graph/ids.h"
+#include "raft/activation.h"
 #include "raft/members.h"
 #include "raft/progress.h"
 #include "raft/raft_log.h"
+#include "raft/recovery_quorum.h"
 #include "raft/round_pacer.h"
 
 namespace spantree {
@@ -36,8 +38,7 @@ struct RaftConfig {
   wire::LogMembers known_members;
   uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
   // Called before a recovery election starts, and again before it is won.
-  // `boots_hash` is of the voters' boot nonces.
-  std::function<bool(const RaftLog&, uint64_t boots_hash, Term)> permits_recovery;
+  std::function<bool(const RaftLog&, const RecoverySummary&, Term)> permits_recovery;
   // Adds the application's fields to the timeline that is to follow the log. May be empty.
   std::function<void(const RaftLog&, wire::Timeline&)> complete_timeline;
   // True while the disk is known to be a copy, which may be old. May be empty.
@@ -70,7 +71,8 @@ struct RaftOutput {
 
 class Raft {
  public:
-  Raft(RaftConfig config, StoredLog stored);
+  // `token` is the last result of MakeResumeToken() in the previous boot.
+  Raft(RaftConfig config, StoredLog stored, const std::optional<ResumeToken>& token = std::nullopt);
 
   void HandleTick();
   void HandleMessage(NodeId sender, wire::RaftMessage message);
@@ -82,6 +84,10 @@ class Raft {
   // At most one batch may be outstanding. Messages never wait for it, except votes.
   WriteBatch GetWriteBatch() const;
   void HandleDurableBatch(const WriteBatch& batch);
+  // If tokens are used, store the result before any output or commit is acted on.
+  std::optional<ResumeToken> MakeResumeToken() const {
+    return activation_.MakeToken(durable_hard_state_.term, log_);
+  }
   // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
   // So does one whose disk does not complete a read or write, once the others have nothing to
@@ -111,7 +117,7 @@ class Raft {
   Term term() const { return hard_state_.term; }
   std::optional<NodeId> leader() const { return leader_; }
   LogIndex commit_index() const { return commit_index_; }
-  bool is_rejoining() const { return is_rejoining_; }
+  bool is_rejoining() const { return !activation_.IsActive(); }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
   const FailedPreVote& failed_pre_vote() const { return failed_pre_vote_; }
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
@@ -155,7 +161,8 @@ class Raft {
   bool IsQuorumStalled() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
   // effect until the last list and an entry of this term are committed and witnessed.
-  void ChangeMembers(const std::set<NodeId>& target);
+  // `max_lost_disk_count` is as in wire::LogMembers.
+  void ChangeMembers(const std::set<NodeId>& target, uint32_t max_lost_disk_count = 0);
   // It has no effect unless `successor` is a voter that keeps up, and is neither stalled nor
   // stopping, nor for 1.7 s after a failure.
   void TransferLeadership(NodeId successor);
@@ -165,11 +172,6 @@ class Raft {
  private:
   static constexpr int kMaxBusyTicks = 40;
 
-  struct Vote {
-    uint64_t boot_nonce = 0;
-    bool is_rejoining = false;
-    wire::VoteResponse response;
-  };
   struct Transfer {
     NodeId successor = 0;
     uint64_t elapsed_ticks = 0;
@@ -182,7 +184,8 @@ class Raft {
   wire::RaftMessage& AddMessage(NodeId destination);
   void EnterTerm(Term term);
   void BecomeFollower();
-  void FinishRejoining();
+  void FinishRejoining(LogPosition incarnation);
+  bool IsActiveSender(NodeId sender, const wire::RaftMessage& message) const;
 
   // raft_election.cc
   void ResetElectionTimer();
@@ -197,8 +200,6 @@ class Raft {
   void RequestVotes();
   void HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message);
   bool IsCandidateUpToDate(const wire::VoteRequest& request) const;
-  bool CanCastOrdinaryVote(NodeId candidate) const;
-  void RecordRecoveryVote(const wire::RaftMessage& message);
   bool OutranksRival(NodeId rival, LogPosition rival_position) const;
   void YieldToRival(NodeId rival, LogPosition rival_position);
   void ResolveSplitVote(NodeId rival, LogPosition rival_position);
@@ -209,7 +210,11 @@ class Raft {
   void HandleVoteResponse(NodeId voter, const wire::RaftMessage& message);
   void CountVotes();
   bool HasActiveMajority() const;
-  bool HasRecoveryQuorum() const;
+  size_t CountActiveVotes() const;
+  RecoveryQuorum GetRecoveryQuorum() const {
+    return {GetMembers(), ListRecoveryElectors(), votes_};
+  }
+  bool ShouldStartRecovery() const;
   bool CanRecover() const;
   void RecordFailedPreVote();
 
@@ -260,7 +265,7 @@ class Raft {
   RaftRole role_ = RaftRole::kFollower;
   std::optional<NodeId> leader_;
   LogIndex commit_index_;
-  bool is_rejoining_ = true;
+  Activation activation_;
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;
   bool is_stopping_ = false;
@@ -276,13 +281,9 @@ class Raft {
   bool can_yield_ = false;
   std::optional<NodeId> voted_for_;
   std::optional<wire::VoteResponse> unsent_vote_;  // It waits for the term to be durable.
-  std::map<NodeId, Vote> votes_;
+  VoteMap votes_;
   FailedPreVote failed_pre_vote_;
   std::map<NodeId, uint64_t> recovery_nonces_;  // The voters of a recovery election, or empty.
-  // The last recovery election that this member voted in, and the nodes that were voters in all
-  // those whose term is above that of the last entry.
-  Term recovery_vote_term_ = 0;
-  std::vector<NodeId> recovery_voters_;
 
   // What a follower has received from the leader of the current term.
   struct FollowerState {
@@ -294,7 +295,7 @@ class Raft {
     LogIndex leader_commit_index = 0;
     LogIndex target_commit_index = 0;  // leader_commit_index, as of lagging_ticks ago.
     int lagging_ticks = 0;
-    LogIndex rejoin_index = 0;
+    LogPosition rejoin_position;
     bool needs_response = false;
     uint64_t rejected_sequence = 0;
     LogPosition conflict_hint;

@@ -1,7 +1,5 @@
 // Elections. A pre-vote decides which kind follows: an ordinary election needs a majority of active
-// members, and a recovery election needs all its electors, in the boots that answered the pre-vote.
-#include <ranges>
-
+// members, and a recovery election needs a RecoveryQuorum, in the boots that answered the pre-vote.
 #include "raft/raft.h"
 
 namespace spantree {
@@ -66,14 +64,12 @@ void Raft::AdvanceElectionTimer() {
 }
 
 void Raft::RecordFailedPreVote() {
-  failed_pre_vote_ = {.is_unanimous = role_ == RaftRole::kPreCandidate};
+  failed_pre_vote_ = {};
   if (role_ != RaftRole::kPreCandidate) return;
-  failed_pre_vote_.has_recovery_quorum = HasRecoveryQuorum();
-  for (const NodeId voter : ListRecoveryElectors()) {
-    const auto vote = votes_.find(voter);
-    if (vote == votes_.end()) failed_pre_vote_.silent_voters.push_back(voter);
-    failed_pre_vote_.is_unanimous &= vote != votes_.end() && vote->second.response.is_granted();
-  }
+  const RecoveryQuorum quorum = GetRecoveryQuorum();
+  failed_pre_vote_ = {.silent_voters = quorum.ListSilentElectors(),
+                      .is_unanimous = quorum.IsUnanimous(),
+                      .has_recovery_quorum = quorum.IsComplete()};
 }
 
 bool Raft::HasLiveLeader() const {
@@ -97,6 +93,7 @@ void Raft::StartElection(bool is_recovery) {
   std::map<NodeId, uint64_t> nonces;
   if (is_recovery) {
     for (const auto& [voter, vote] : votes_) nonces[voter] = vote.boot_nonce;
+    activation_.Deactivate();
   }
   EnterTerm(term() + 1);
   role_ = RaftRole::kCandidate;
@@ -127,7 +124,7 @@ void Raft::RequestVotes() {
   const bool is_pre_vote = role_ == RaftRole::kPreCandidate;
   const LogPosition position = log_.GetLastHeader().GetPosition();
   votes_[config_.self] = {
-      config_.boot_nonce, is_rejoining_,
+      config_.boot_nonce, !is_rejoining(),
       MakeVoteResponse(is_pre_vote, /*is_granted=*/true, position, config_.boot_nonce)};
   for (const NodeId member : ListRecoveryElectors()) {
     if (votes_.contains(member) && votes_[member].response.is_granted()) continue;
@@ -156,20 +153,23 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
         message.term() > term() && is_up_to_date && !HasLiveLeader() && !HasBusyLeader();
     wire::RaftMessage& response = AddMessage(candidate);
     if (is_granted) response.set_term(message.term());
-    response.set_is_rejoining(!CanCastOrdinaryVote(candidate));
     *response.mutable_vote_response() =
         MakeVoteResponse(true, is_granted, position, message.boot_nonce());
     if (is_granted) YieldToRival(candidate, position);
     return;
   }
-  const bool is_eligible = request.voter_nonce() == 0 ? CanCastOrdinaryVote(candidate)
-                                                      : request.voter_nonce() == config_.boot_nonce;
+  const bool is_recovery = request.voter_nonce() != 0;
+  // The leader of this term may count this boot as active, and would then never admit it again.
+  const bool is_eligible =
+      is_recovery ? request.voter_nonce() == config_.boot_nonce && !leader_ : !is_rejoining();
   if (message.term() == term() && is_eligible && is_up_to_date &&
       voted_for_.value_or(candidate) == candidate) {
     if (!voted_for_) ResetElectionTimer();
     voted_for_ = candidate;
     hard_state_.has_joined |= position.index == 0;
-    if (request.voter_nonce() != 0) RecordRecoveryVote(message);
+    // A recovery election ends the earlier candidacies of its own voters only. Any other candidate
+    // may hold a forgotten vote, and only the winner's first entry makes this member refuse it.
+    if (is_recovery) activation_.Deactivate();
     unsent_vote_ = MakeVoteResponse(false, true, position, message.boot_nonce());
     SendDurableVote();
   } else {
@@ -186,24 +186,6 @@ bool Raft::IsCandidateUpToDate(const wire::VoteRequest& request) const {
   return DecodePosition(request.last_position()) >= log_.GetLastHeader().GetPosition() ||
          !(IsVoter(GetMembers(), config_.self) ||
            std::ranges::binary_search(request.recovery_voters(), config_.self));
-}
-
-// A recovery election ends the earlier candidacies of its voters only. A candidate of another list
-// may still hold a vote that one of them has forgotten. Once the winner's first entry is here, the
-// comparison of logs refuses that candidate.
-bool Raft::CanCastOrdinaryVote(NodeId candidate) const {
-  return !is_rejoining_ && (log_.GetLastHeader().term >= recovery_vote_term_ ||
-                            std::ranges::binary_search(recovery_voters_, candidate));
-}
-
-void Raft::RecordRecoveryVote(const wire::RaftMessage& message) {
-  const auto& voters = message.vote_request().recovery_voters();
-  if (log_.GetLastHeader().term >= recovery_vote_term_) {
-    recovery_voters_.assign(voters.begin(), voters.end());
-  }
-  std::erase_if(recovery_voters_,
-                [&](NodeId node) { return !std::ranges::binary_search(voters, node); });
-  recovery_vote_term_ = term();
 }
 
 bool Raft::OutranksRival(NodeId rival, LogPosition rival_position) const {
@@ -244,7 +226,7 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   response.set_has_joined(hard_state_.has_joined);
   response.set_has_lost_entries(
       hard_state_.lost_position > candidate_position ||
-      (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
+      (is_rejoining() && config_.is_restored_copy && config_.is_restored_copy()));
   const LogIndex lost_index = hard_state_.lost_position.index;
   const bool has_had_entries = log_.GetLastIndex() > 0 || had_damaged_entry_files_ ||
                                (lost_index > 0 && lost_index != kUnknownLostIndex);
@@ -264,13 +246,13 @@ void Raft::HandleVoteResponse(NodeId voter, const wire::RaftMessage& message) {
   if (role_ != (response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate)) return;
   if (response.is_granted() && message.term() != term() + (response.is_pre_vote() ? 1 : 0)) return;
   if (!response.is_granted() && !response.is_pre_vote()) return;
-  votes_[voter] = {message.boot_nonce(), message.is_rejoining(), response};
+  votes_[voter] = {message.boot_nonce(), IsActiveSender(voter, message), response};
   CountVotes();
 }
 
 void Raft::CountVotes() {
   if (role_ == RaftRole::kPreCandidate) {
-    if (HasActiveMajority() || CanRecover()) StartElection(!HasActiveMajority());
+    if (HasActiveMajority() || ShouldStartRecovery()) StartElection(!HasActiveMajority());
   } else if (role_ == RaftRole::kCandidate && durable_hard_state_.term == term()) {
     const bool has_won = recovery_nonces_.empty()
                              ? HasActiveMajority()
@@ -280,40 +262,31 @@ void Raft::CountVotes() {
 }
 
 bool Raft::HasActiveMajority() const {
-  size_t active_count = 0;
-  for (const auto& [voter, vote] : votes_) {
-    active_count +=
-        vote.response.is_granted() && !vote.is_rejoining && IsVoter(GetMembers(), voter);
-  }
-  return !is_rejoining_ && active_count >= GetQuorumSize();
+  return !is_rejoining() && CountActiveVotes() >= GetQuorumSize();
 }
 
-bool Raft::HasRecoveryQuorum() const {
-  size_t intact_count = 0;
-  size_t founder_count = 0;
-  size_t undamaged_count = 0;
-  for (const auto& [voter, vote] : votes_) {
-    if (!vote.response.is_granted()) return false;
-    if (!IsVoter(GetMembers(), voter)) continue;
-    intact_count += vote.response.has_joined() && !vote.response.has_lost_entries();
-    founder_count += vote.response.is_founder();
-    undamaged_count += !vote.response.has_lost_entries();
+size_t Raft::CountActiveVotes() const {
+  return std::ranges::count_if(votes_, [this](const auto& item) {
+    const auto& [voter, vote] = item;
+    return vote.response.is_granted() && vote.is_active && IsVoter(GetMembers(), voter);
+  });
+}
+
+bool Raft::ShouldStartRecovery() const {
+  const RecoveryQuorum quorum = GetRecoveryQuorum();
+  // An elector that is merely slow may have the highest log, so it gets a whole pre-vote to answer.
+  if (!std::ranges::includes(failed_pre_vote_.silent_voters, quorum.ListSilentElectors())) {
+    return false;
   }
-  // Entries that the candidate lacks were not committed if every majority has an intact voter.
-  // During a change that includes the majorities of the lists with one voter more or fewer.
-  const size_t voter_count = GetMembers().voters_size();
-  const size_t min_intact_count =
-      GetMembers().target().empty() ? voter_count - GetQuorumSize() + 1 : GetQuorumSize();
-  // Before the first election no disk has joined.
-  return std::ranges::includes(std::views::keys(votes_), ListRecoveryElectors()) &&
-         (founder_count == voter_count ? undamaged_count : intact_count) >= min_intact_count;
+  // The election would deactivate a majority that can elect one of its own members. During a member
+  // change it may be unable to, since its members can use another list.
+  if (CountActiveVotes() >= GetQuorumSize() && GetMembers().target().empty()) return false;
+  return CanRecover();
 }
 
 bool Raft::CanRecover() const {
-  if (!HasRecoveryQuorum()) return false;
-  uint64_t boots_hash = 0;
-  for (const auto& [voter, vote] : votes_) boots_hash = MixBits(boots_hash + vote.boot_nonce);
-  return config_.permits_recovery(log_, boots_hash, term());
+  const RecoveryQuorum quorum = GetRecoveryQuorum();
+  return quorum.IsComplete() && config_.permits_recovery(log_, quorum.Summarize(), term());
 }
 
 }  // namespace spantree

@@ -17,17 +17,18 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
   } else if (request.has_previous()) {
     AcceptEntries(request);
   }
+  activation_.DeactivateIfRetired(log_);
   follower_.sequence = std::max(follower_.sequence, request.sequence());
   follower_.confirmation_round =
       std::max(follower_.confirmation_round, request.confirmation_round());
   follower_.needs_response |= request.needs_response();
   follower_.leader_commit_index = std::max(follower_.leader_commit_index, request.commit_index());
   if (request.admitted_nonce() == config_.boot_nonce) {
-    follower_.rejoin_index = request.rejoin_index();
+    follower_.rejoin_position = {term(), request.rejoin_index()};
   }
   commit_index_ =
       std::max(commit_index_, std::min(follower_.leader_commit_index, follower_.received_index));
-  if (request.starts_election() && !is_rejoining_ && !is_stopping_ &&
+  if (request.starts_election() && !is_rejoining() && !is_stopping_ &&
       IsVoter(GetMembers(), config_.self)) {
     StartElection(/*is_recovery=*/false);
   }
@@ -72,10 +73,11 @@ void Raft::DiscardEntriesAfter(LogIndex index) {
 
 void Raft::RespondToLeader() {
   const LogIndex durable_index = std::min(follower_.received_index, log_.durable_index());
-  if (is_rejoining_ && follower_.rejoin_index != 0 && durable_index >= follower_.rejoin_index) {
+  const LogIndex rejoin_index = follower_.rejoin_position.index;
+  if (is_rejoining() && rejoin_index != 0 && durable_index >= rejoin_index) {
     hard_state_.has_joined = true;
     if (durable_hard_state_.has_joined) {
-      FinishRejoining();
+      FinishRejoining(follower_.rejoin_position);
       follower_.needs_response = true;
     }
   }

@@ -23,7 +23,7 @@ void Raft::BecomeLeader() {
   leader_ = config_.self;
   failed_election_count_ = 0;
   failed_pre_vote_ = {};
-  FinishRejoining();
+  if (is_rejoining()) FinishRejoining({term(), log_.GetLastIndex() + 1});
   wire::LogCommand command;
   if (!recovery_nonces_.empty()) *command.mutable_timeline() = MakeTimeline();
   if (log_.GetLastIndex() == 0) {
@@ -144,7 +144,7 @@ void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
     progress = {.next_index = log_.GetLastIndex(), .rewind_sequence = last_sequence_};
   }
   progress.boot_nonce = message.boot_nonce();
-  progress.is_active |= !message.is_rejoining();
+  progress.is_active |= IsActiveSender(follower, message);
   // A new entry would make this leader refuse its successor.
   if (progress.is_active || progress.rejoin_index != 0 || IsTransferringLeadership()) return;
 

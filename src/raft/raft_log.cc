@@ -15,6 +15,7 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
     : snapshot_(std::move(snapshot)),
       durable_snapshot_(snapshot_),
       entries_(std::move(durable_entries)),
+      incarnation_tables_{{0, IncarnationTable(snapshot_->incarnations)}},
       durable_index_(GetLastIndex()),
       evicted_index_(durable_index_) {
   for (const Entry& entry : entries_) RecordEntry(entry);
@@ -27,6 +28,11 @@ void RaftLog::RecordEntry(const Entry& entry) {
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) member_lists_[entry.header.index] = command.members();
   if (command.has_timeline()) timelines_[entry.header.index] = command.timeline();
+  if (IncarnationTable::IsAffectedBy(command)) {
+    IncarnationTable table = GetIncarnations();
+    table.RecordCommand(entry.header.GetPosition(), command, GetMembers(entry.header.index));
+    incarnation_tables_[entry.header.index] = std::move(table);
+  }
   recorded_commit_index_ = std::max(recorded_commit_index_, command.commit_record().commit_index());
 }
 
@@ -107,6 +113,7 @@ void RaftLog::RemoveLastEntry() {
   entries_.pop_back();
   member_lists_.erase(index);
   timelines_.erase(index);
+  incarnation_tables_.erase(index);
   durable_index_ = std::min(durable_index_, index - 1);
   evicted_index_ = std::min(evicted_index_, index - 1);
 }
@@ -122,6 +129,8 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
   }
   member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
   timelines_.erase(timelines_.begin(), timelines_.upper_bound(index));
+  incarnation_tables_.erase(incarnation_tables_.begin(), incarnation_tables_.upper_bound(index));
+  incarnation_tables_[0] = IncarnationTable(snapshot->incarnations);
   snapshot_ = std::move(snapshot);
 }
 
@@ -130,6 +139,7 @@ void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   entries_.clear();
   member_lists_.clear();
   timelines_.clear();
+  incarnation_tables_ = {{0, IncarnationTable(snapshot_->incarnations)}};
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
   undurable_bytes_ = cached_bytes_ = prefix_bytes_ = 0;

@@ -11,6 +11,7 @@
 
 #include "io/file_system.h"
 #include "raft/entry.h"
+#include "raft/incarnation_table.h"
 
 namespace spantree {
 
@@ -82,6 +83,11 @@ class RaftLog {
   // These need an `index` from the snapshot's on. The history has no cluster id.
   const wire::Timeline& GetTimeline(LogIndex index) const;
   wire::History GetHistory(LogIndex index) const;
+  // The default is the table after the last entry, committed or not.
+  const IncarnationTable& GetIncarnations(
+      LogIndex index = std::numeric_limits<LogIndex>::max()) const {
+    return std::prev(incarnation_tables_.upper_bound(index))->second;
+  }
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.
@@ -122,6 +128,8 @@ class RaftLog {
   std::deque<Entry> entries_;
   std::map<LogIndex, wire::LogMembers> member_lists_;  // Those in entries_.
   std::map<LogIndex, wire::Timeline> timelines_;       // The same.
+  // After each entry that affects the table. The key of the snapshot's table is 0.
+  std::map<LogIndex, IncarnationTable> incarnation_tables_;
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
   uint64_t prefix_bytes_ = 0;

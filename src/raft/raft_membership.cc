@@ -57,9 +57,9 @@ bool Raft::IsStepSafe(const wire::LogMembers& next) const {
   return 2 * continuous_count >= next.voters_size();
 }
 
-void Raft::ChangeMembers(const std::set<NodeId>& target) {
+void Raft::ChangeMembers(const std::set<NodeId>& target, uint32_t max_lost_disk_count) {
   SPANTREE_CHECK(!target.empty(), "the target of revision={} is empty", GetMembers().revision());
-  if (std::ranges::equal(target, GetFinalVoters(GetMembers()))) return;
+  if (IsFinalList(GetMembers(), target, max_lost_disk_count)) return;
   wire::LogMembers members = GetMembers();
   const auto is_dropped_learner = [&](NodeId node) {
     return !IsVoter(members, node) && !target.contains(node);
@@ -67,6 +67,8 @@ void Raft::ChangeMembers(const std::set<NodeId>& target) {
   if (IsLastStepWitnessed()) members.clear_unwitnessed_voters();
   if (CanChangeMembers() && IsStepSafe(members)) {
     members.mutable_target()->Assign(target.begin(), target.end());
+    // No recovery election omits a voter until the target is cleared, which needs witnesses.
+    members.set_max_lost_disk_count(max_lost_disk_count);
   } else if (std::ranges::any_of(members.target(), is_dropped_learner) && HasCommittedInTerm() &&
              log_.GetMembers(commit_index_).revision() == members.revision()) {
     // The missing witness may be that learner, which cannot leave the map while it is one. Ending

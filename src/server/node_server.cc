@@ -13,6 +13,7 @@
 #include "net/reactor.h"
 #include "server/data_directory.h"
 #include "server/directory_recovery.h"
+#include "server/resume_token_file.h"
 
 namespace spantree {
 namespace {
@@ -119,6 +120,21 @@ Membership CompleteMembership(Membership membership, const NodeServerOptions& op
   return membership;
 }
 
+ClusterOptions GetClusterOptions(const NodeServerOptions& options, const Membership& membership) {
+  ClusterOptions cluster = options.cluster;
+  try {
+    cluster.log.resume_token_store = std::make_shared<ResumeTokenFile>(
+        GetResumeTokenDirectory(), membership.placement.cluster_id(),
+        FormatAddress(options.identity.node().address()));
+  } catch (const IoError& error) {
+    WriteLogLine(Severity::kWarning, {membership.node, ServiceKind::kLog},
+                 fmt::format("this node keeps no resume token, so after a restart it cannot vote "
+                             "until it has rejoined: {}",
+                             error.what()));
+  }
+  return cluster;
+}
+
 // These threads answer the queries, so their count bounds the cores that reads can use.
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
@@ -181,7 +197,8 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       membership_(LoadMembership(GetRuntimeOptions(options, credentials_),
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
-      node_(options.cluster, identity_, CompleteMembership(membership_, options)),
+      node_(GetClusterOptions(options, membership_), identity_,
+            CompleteMembership(membership_, options)),
       runtime_(GetMemberRuntimeOptions(options, credentials_, membership_, node_.witness()),
                kAllServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(

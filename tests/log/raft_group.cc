@@ -24,13 +24,15 @@ void ApplyBatch(const WriteBatch& batch, StoredLog& disk) {
 
 }  // namespace
 
-RaftGroup::RaftGroup(size_t founder_count, uint64_t seed, size_t spare_count)
+RaftGroup::RaftGroup(size_t founder_count, uint64_t seed, size_t spare_count,
+                     uint32_t max_lost_disk_count)
     : member_ids_(founder_count + spare_count),
       members_(member_ids_.size()),
-      boot_count_(seed << 32) {
+      boot_count_(seed << 32),
+      max_lost_disk_count_(max_lost_disk_count) {
   std::iota(member_ids_.begin(), member_ids_.end(), 0);
   const std::vector<NodeId> founders(member_ids_.begin(), member_ids_.begin() + founder_count);
-  known_members_ = MakeFoundingMembers(founders);
+  known_members_ = MakeFoundingMembers(founders, max_lost_disk_count);
   voter_sets_.insert(founders);
   for (const NodeId node : member_ids_) Restart(node);
 }
@@ -43,14 +45,17 @@ std::vector<std::string> RaftGroup::GetCommittedPayloads() const {
   return payloads;
 }
 
-void RaftGroup::Restart(NodeId node) {
+void RaftGroup::Restart(NodeId node, const std::optional<ResumeToken>& token) {
   Member& member = members_[node];
   const RaftConfig config{node, known_members_, MixBits(++boot_count_),
                           [](auto&&...) { return true; }};
-  member = {std::make_unique<Raft>(config, member.disk), member.disk};
+  member = {std::make_unique<Raft>(config, member.disk, token), member.disk};
   member.raft->SetWitnessedIndex(UINT64_MAX);
-  member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
-  member.boot_commit_index = committed_.size();
+  // A resumed member may lag, like a paused one.
+  if (member.raft->is_rejoining()) {
+    member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
+    member.boot_commit_index = committed_.size();
+  }
   FinishStep(node);
 }
 
@@ -80,7 +85,7 @@ LogIndex RaftGroup::Propose(NodeId leader, std::string payload) {
 }
 
 void RaftGroup::ChangeMembers(NodeId leader, const std::set<NodeId>& target) {
-  GetRaft(leader).ChangeMembers(target);
+  GetRaft(leader).ChangeMembers(target, max_lost_disk_count_);
   FinishStep(leader);
 }
 
@@ -99,8 +104,10 @@ void RaftGroup::Compact(NodeId node) {
   Raft& raft = GetRaft(node);
   const LogIndex index = std::min(raft.commit_index(), raft.log().durable_index());
   if (index <= raft.log().GetSnapshotIndex()) return;
-  raft.CompactLog(LogState(Snapshot{raft.log().GetHeader(index), "", raft.log().GetMembers(index)})
-                      .MakeSnapshot());
+  const RaftLog& log = raft.log();
+  const Snapshot snapshot{log.GetHeader(index), "", log.GetMembers(index), log.GetHistory(index),
+                          log.GetIncarnations(index).Encode()};
+  raft.CompactLog(LogState(snapshot).MakeSnapshot());
   FinishStep(node);
 }
 

@@ -19,7 +19,8 @@ class RaftGroup {
   using PacketFilter = std::function<bool(const Packet&)>;
 
   // All nodes start empty. The spare nodes follow the founders.
-  explicit RaftGroup(size_t founder_count, uint64_t seed = 0, size_t spare_count = 0);
+  explicit RaftGroup(size_t founder_count, uint64_t seed = 0, size_t spare_count = 0,
+                     uint32_t max_lost_disk_count = 0);
 
   // All nodes, whether or not a member list contains them.
   const std::vector<NodeId>& members() const { return member_ids_; }
@@ -36,7 +37,10 @@ class RaftGroup {
   // Single steps.
 
   // Starts a new boot from GetDisk(node). An unfinished write is lost.
-  void Restart(NodeId node);
+  // Without a `token` it is a power loss.
+  void Restart(NodeId node, const std::optional<ResumeToken>& token = std::nullopt);
+  // The same for a killed process, which keeps its token.
+  void RestartProcess(NodeId node) { Restart(node, GetRaft(node).MakeResumeToken()); }
   void Tick(NodeId node);
   void Deliver(Packet packet);
   // Completes the write in progress, if any, and starts the next.
@@ -93,6 +97,7 @@ class RaftGroup {
   std::vector<Member> members_;
   std::vector<Packet> packets_;
   uint64_t boot_count_;
+  uint32_t max_lost_disk_count_;
   std::map<Term, NodeId> leaders_;
   std::vector<CommittedEntry> committed_;
   uint64_t confirmed_read_count_ = 0;

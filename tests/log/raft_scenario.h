@@ -15,8 +15,9 @@ inline constexpr NodeId kE = 4;
 inline constexpr NodeId kF = 5;
 
 // A group that A leads, with all founders active.
-inline RaftGroup StartGroup(size_t founder_count, size_t spare_count = 0) {
-  RaftGroup group(founder_count, /*seed=*/0, spare_count);
+inline RaftGroup StartGroup(size_t founder_count, size_t spare_count = 0,
+                            uint32_t max_lost_disk_count = 0) {
+  RaftGroup group(founder_count, /*seed=*/0, spare_count, max_lost_disk_count);
   const std::set<NodeId> founders(group.members().begin(), group.members().begin() + founder_count);
   EXPECT_TRUE(group.Elect(kA, founders));
   group.RunTicks(founders, 2);

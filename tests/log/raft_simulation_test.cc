@@ -9,14 +9,24 @@
 namespace spantree {
 namespace {
 
+enum class RestartMode : uint8_t {
+  kWithAllVoters,
+  // Killed processes keep their resume tokens, and a recovery election may omit a voter.
+  kUnattended,
+};
+
 class RaftSimulation {
  public:
   // With spare nodes, the leaders also change the members and transfer leadership.
-  RaftSimulation(uint64_t seed, size_t spare_count)
+  RaftSimulation(uint64_t seed, size_t spare_count, RestartMode mode = RestartMode::kWithAllVoters)
       : random_(seed),
         changes_members_(spare_count > 0),
-        group_(random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5}), seed, spare_count),
-        min_target_size_(group_.members().size() - spare_count),
+        is_unattended_(mode == RestartMode::kUnattended),
+        min_target_size_(is_unattended_ ? random_.DrawElement<size_t>({3, 3, 4, 5, 5, 6, 7})
+                                        : random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5})),
+        max_lost_disk_count_(is_unattended_ ? 1 + (min_target_size_ >= 6)
+                                            : (min_target_size_ - 1) / 2),
+        group_(min_target_size_, seed, spare_count, is_unattended_ ? max_lost_disk_count_ : 0),
         old_disks_(group_.members().size()),
         fault_probability_(random_.DrawElement({0.002, 0.01, 0.03})),
         delay_probability_(random_.DrawElement({0.0, 0.02, 0.1})) {}
@@ -91,12 +101,11 @@ class RaftSimulation {
   void InjectFault(NodeId node) {
     switch (random_.DrawBelow(10)) {
       case 0:
-        return group_.Restart(node);
+        return RestartNode(node);
       case 1:
         return LoseDisk(node);
       case 2:
-        old_disks_[node] = group_.GetDisk(node);
-        return;
+        return SaveOldDisk(node);
       case 3:
         return Isolate({node});
       case 4:
@@ -104,7 +113,7 @@ class RaftSimulation {
         return;
       case 5:
         for (const NodeId member : group_.members()) {
-          if (random_.DrawBool(0.4)) group_.Restart(member);
+          if (random_.DrawBool(0.4)) RestartNode(member);
         }
         return;
       case 6:
@@ -114,6 +123,20 @@ class RaftSimulation {
         blocked_.clear();
         if (paused_leader_) Isolate({*paused_leader_});
     }
+  }
+
+  void RestartNode(NodeId node) {
+    is_unattended_&& random_.DrawBool() ? group_.RestartProcess(node) : group_.Restart(node);
+  }
+
+  // The node may move to another host, and leave its token with the old disk.
+  void SaveOldDisk(NodeId node) {
+    old_disks_[node] = group_.GetDisk(node);
+    unredeemed_tokens_.erase(node);
+    const std::optional<ResumeToken> token = group_.GetRaft(node).MakeResumeToken();
+    if (!is_unattended_ || !token || random_.DrawBool()) return;
+    unredeemed_tokens_[node] = *token;
+    group_.Restart(node);
   }
 
   void Isolate(const std::set<NodeId>& nodes) {
@@ -137,14 +160,28 @@ class RaftSimulation {
     }
   }
 
-  // Any member may lose its disk, while those that have and are not yet active are a minority
+  bool HasRejoined(NodeId node) {
+    const Raft& raft = group_.GetRaft(node);
+    if (!is_unattended_) return !raft.is_rejoining();
+    const std::optional<ResumeToken> token = raft.MakeResumeToken();
+    return token && token->incarnation > old_incarnations_[node];
+  }
+
+  // Any member may lose its disk, while those that have and have not rejoined are within the limit
   // of the smallest possible list.
   void LoseDisk(NodeId node) {
-    std::erase_if(damaged_, [this](NodeId other) { return !group_.GetRaft(other).is_rejoining(); });
-    if (!damaged_.contains(node) && 2 * (damaged_.size() + 1) >= min_target_size_) return;
+    std::erase_if(damaged_, std::bind_front(&RaftSimulation::HasRejoined, this));
+    if (!damaged_.contains(node) && damaged_.size() >= max_lost_disk_count_) return;
     damaged_.insert(node);
     group_.GetDisk(node) = random_.DrawBool(0.7) ? old_disks_[node] : StoredLog();
-    group_.Restart(node);
+    std::optional<ResumeToken> token;
+    if (const auto unredeemed = unredeemed_tokens_.extract(node)) {
+      token = unredeemed.mapped();
+    } else if (is_unattended_ && random_.DrawBool()) {
+      token = group_.GetRaft(node).MakeResumeToken();
+    }
+    if (token) old_incarnations_[node] = std::max(old_incarnations_[node], token->incarnation);
+    group_.Restart(node, token);
   }
 
   void CheckProgress() {
@@ -166,9 +203,13 @@ class RaftSimulation {
 
   sim::Random random_;
   const bool changes_members_;
-  RaftGroup group_;
+  const bool is_unattended_;
   const size_t min_target_size_;
+  const size_t max_lost_disk_count_;
+  RaftGroup group_;
   std::vector<StoredLog> old_disks_;
+  std::map<NodeId, ResumeToken> unredeemed_tokens_;  // Each matches its node's old disk.
+  std::map<NodeId, LogPosition> old_incarnations_;   // Of the last such token that was redeemed.
   const double fault_probability_;
   const double delay_probability_;
   std::vector<RaftGroup::Packet> delayed_packets_;
@@ -190,6 +231,12 @@ TEST(RaftSimulationTest, IsSafeWhileMemberChangesRaceWithLeaderChanges) {
     max_voter_set_count = std::max(max_voter_set_count, simulation.GetVoterSetCount());
   });
   EXPECT_GT(max_voter_set_count, 1);
+}
+
+TEST(RaftSimulationTest, IsSafeWithResumeTokensAndPartialRecoveryElections) {
+  RunSeeds(200, [](uint64_t seed) {
+    RaftSimulation(seed, /*spare_count=*/seed % 4 == 0 ? 2 : 0, RestartMode::kUnattended).Run();
+  });
 }
 
 }  // namespace

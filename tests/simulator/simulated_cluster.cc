@@ -104,7 +104,10 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
       throw IoError(kRemovalReason);
     }
     if (membership) {
-      nodes_[node] = std::make_unique<Node>(config_.options, identity, std::move(*membership));
+      ClusterOptions options = config_.options;
+      options.log.resume_token_store = std::make_shared<SimulatedTokenStore>(
+          resume_tokens_[node], GetMachine(node).disk().power_loss_count());
+      nodes_[node] = std::make_unique<Node>(options, identity, std::move(*membership));
     }
   }
   return nodes_[node] ? nodes_[node]->CreateService(runtime) : CreateJoiner(runtime, identity);

@@ -12,6 +12,7 @@
 #include "simulator/cluster_config.h"
 #include "simulator/export_observer.h"
 #include "simulator/message_observer.h"
+#include "simulator/simulated_token_store.h"
 
 namespace spantree::sim {
 
@@ -111,7 +112,8 @@ class SimulatedCluster {
   std::optional<Membership> join_result_;  // During RestartAsMember.
   std::set<NodeId> unchecked_nodes_;
   std::set<NodeId> rejoining_nodes_;
-  std::map<NodeId, Duration> exit_deadlines_;  // Of the removed nodes.
+  std::map<NodeId, Duration> exit_deadlines_;     // Of the removed nodes.
+  std::map<NodeId, TokensByBoot> resume_tokens_;  // By machine.
   World world_;
   Counters counters_;
   MessageObserver observer_;

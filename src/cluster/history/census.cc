@@ -2,18 +2,21 @@
 
 #include <fmt/format.h>
 
+#include "raft/members.h"
+
 namespace spantree {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 
-size_t GetMaxOldDiskCount(size_t voter_count) { return std::max<size_t>(1, (voter_count - 1) / 2); }
-
 }  // namespace
 
-size_t GetCensusQuorum(size_t node_count, size_t voter_count) {
+size_t GetCensusQuorum(size_t node_count, size_t max_lost_disk_count, bool proves_member_list) {
   const size_t max_uninformed_count = (node_count - 1) / 2;
-  return max_uninformed_count + GetMaxOldDiskCount(voter_count) + 1;
+  const size_t quorum = max_uninformed_count + max_lost_disk_count + 1;
+  // With that proof, the census only detects faults beyond the fault model. It then does not wait
+  // for one zone of three.
+  return proves_member_list ? std::min(quorum, node_count - node_count / 3) : quorum;
 }
 
 std::optional<std::string> Census::FindObstacle(const RecoveryAttempt& attempt) {
@@ -35,8 +38,12 @@ std::optional<std::string> Census::FindObstacle(const RecoveryAttempt& attempt) 
     return fmt::format("a node has a checkpoint of version {}, but the members' log ends at {}: {}",
                        round_->checkpoint_version, attempt.last_version, kLostEntriesRemedy);
   }
-  if (auto obstacle = FindMissingNodes(*placement, placement->next_node_id())) return obstacle;
-  return FindMissingNodes(*placement, GetEstablishedIdLimit(*placement));
+  for (const NodeId id_limit : {placement->next_node_id(), GetEstablishedIdLimit(*placement)}) {
+    if (auto obstacle = FindMissingNodes(*placement, id_limit, attempt.proves_member_list)) {
+      return obstacle;
+    }
+  }
+  return std::nullopt;
 }
 
 void Census::SendRequests(const wire::Placement& placement) {
@@ -62,7 +69,8 @@ void Census::SendRequests(const wire::Placement& placement) {
 }
 
 std::optional<std::string> Census::FindMissingNodes(const wire::Placement& placement,
-                                                    NodeId id_limit) const {
+                                                    NodeId id_limit,
+                                                    bool proves_member_list) const {
   std::vector<NodeId> silent_nodes;
   std::vector<NodeId> restored_copies;
   size_t node_count = 0;
@@ -79,16 +87,16 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
       restored_copies.push_back(node.id());
     }
   }
+  const size_t max_lost_disk_count = GetMaxLostDiskCount(placement.log_members());
   // The other nodes could then be a majority that has stored a later member list.
-  if (silent_nodes.empty() &&
-      restored_copies.size() > GetMaxOldDiskCount(placement.log_members().voters_size()) &&
+  if (silent_nodes.empty() && restored_copies.size() > max_lost_disk_count &&
       2 * confirmed_count < node_count) {
     return fmt::format(
         "most nodes have an empty or copied data directory, and that of each of {} is a copy: {}",
         DescribeNodes(restored_copies), kRestoredCopyRemedy);
   }
   if (silent_nodes.empty()) return std::nullopt;
-  const size_t quorum = GetCensusQuorum(node_count, placement.log_members().voters_size());
+  const size_t quorum = GetCensusQuorum(node_count, max_lost_disk_count, proves_member_list);
   if (confirmed_count >= quorum) return std::nullopt;
   return fmt::format(
       "it waits for {} of {} to confirm that its history is current: start them, with an empty "

@@ -21,7 +21,7 @@ inline constexpr Duration kNoticeInterval = std::chrono::milliseconds(500);
 inline constexpr Duration kListeningDuration = 3 * kNoticeInterval;
 
 // Returns how many confirmed nodes must answer unless all `node_count` nodes do.
-size_t GetCensusQuorum(size_t node_count, size_t voter_count);
+size_t GetCensusQuorum(size_t node_count, size_t max_lost_disk_count, bool proves_member_list);
 
 class Census : public RecoveryAuthority {
  public:
@@ -49,8 +49,8 @@ class Census : public RecoveryAuthority {
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }
   void SendRequests(const wire::Placement& placement);
   // Considers the nodes below `id_limit`.
-  std::optional<std::string> FindMissingNodes(const wire::Placement& placement,
-                                              NodeId id_limit) const;
+  std::optional<std::string> FindMissingNodes(const wire::Placement& placement, NodeId id_limit,
+                                              bool proves_member_list) const;
 
   Rpc& rpc_;
   NodeContext& context_;

@@ -1,0 +1,42 @@
+#include "raft/activation.h"
+
+namespace spantree {
+namespace {
+
+// The disk can be ahead of the token, since the process can end between a sync and the update.
+bool CoversToken(const HardState& hard_state, const RaftLog& log, const ResumeToken& token) {
+  // The entries that a snapshot replaces are committed.
+  const bool has_position =
+      token.position.index < log.GetSnapshotIndex() || log.Contains(token.position);
+  return has_position && hard_state.term >= token.term && hard_state.has_joined &&
+         hard_state.lost_position == LogPosition() &&
+         log.GetTimeline(log.GetLastIndex()).id() == token.timeline_id;
+}
+
+}  // namespace
+
+Activation::Activation(NodeId self, const std::optional<ResumeToken>& token,
+                       const HardState& hard_state, const RaftLog& log)
+    : self_(self) {
+  if (!token || !CoversToken(hard_state, log, *token)) return;
+  incarnation_ = token->incarnation;
+  is_resumed_ = true;
+  DeactivateIfRetired(log);
+}
+
+std::optional<ResumeToken> Activation::MakeToken(Term durable_term, const RaftLog& log) const {
+  const LogIndex index = log.durable_index();
+  // While an installed snapshot is not durable, `log` does not know what the disk holds.
+  if (!incarnation_ || index < std::max(incarnation_->index, log.GetSnapshotIndex())) {
+    return std::nullopt;
+  }
+  return ResumeToken{*incarnation_, durable_term, log.GetHeader(index).GetPosition(),
+                     log.GetTimeline(index).id()};
+}
+
+void Activation::DeactivateIfRetired(const RaftLog& log) {
+  const std::optional<LogPosition> incarnation = GetResumedIncarnation();
+  if (incarnation && log.GetIncarnations().IsRetired(self_, *incarnation)) Deactivate();
+}
+
+}  // namespace spantree
