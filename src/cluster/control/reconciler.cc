@@ -100,10 +100,11 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   retained_node_ = FindRetainedNode(next, get_cached_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
+  const uint32_t max_lost_disk_count = ChooseMaxLostDiskCount(placement, log_members.size());
   ProposeChange(placement, std::move(next));
   if (placement.log_members().revision() > 0 &&
-      !std::ranges::equal(log_members, GetFinalVoters(log_.GetMembers()))) {
-    log_.ChangeMembers(log_members);
+      !IsFinalList(log_.GetMembers(), log_members, max_lost_disk_count)) {
+    log_.ChangeMembers(log_members, max_lost_disk_count);
   }
   if (!std::ranges::equal(log_members, log_.GetMembers().voters()) &&
       witnessed.commit_index() < status.commit_index) {

@@ -133,7 +133,8 @@ void InitializePlacement(wire::Placement& placement) {
     }
   }
   const std::vector<NodeId> log_nodes = FindNodes(placement, &NodeRoles::log);
-  *placement.mutable_log_members() = MakeFoundingMembers(log_nodes);
+  *placement.mutable_log_members() =
+      MakeFoundingMembers(log_nodes, ChooseMaxLostDiskCount(placement, log_nodes.size()));
   if (placement.settings().log_member_count() == 0 && log_nodes.size() >= kReplicaCount &&
       std::ranges::all_of(placement.nodes(), &wire::NodeInfo::has_fixed_roles)) {
     placement.mutable_settings()->set_log_member_count(log_nodes.size());

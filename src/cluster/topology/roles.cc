@@ -40,26 +40,51 @@ struct Candidate {
   bool IsFixed() const { return node->has_fixed_roles(); }
 };
 
-// True if five log members would have a majority in one zone, and three would not.
-bool NeedsOneLogMemberPerZone(const wire::Placement& placement) {
-  std::map<std::string_view, int> node_counts;
-  int spread_count = 0;
+using NodeCountByZone = std::map<std::string_view, size_t>;
+
+// Counts the nodes that can be log members and have not failed.
+NodeCountByZone CountLogCandidates(const wire::Placement& placement,
+                                   const HealthSource& get_health) {
+  NodeCountByZone node_counts;
   for (const wire::NodeInfo& node : placement.nodes()) {
-    if (node.state() != wire::NodeInfo::ACTIVE || (node.has_fixed_roles() && !GetRoles(node).log)) {
-      continue;
+    if (node.state() == wire::NodeInfo::ACTIVE && (!node.has_fixed_roles() || GetRoles(node).log) &&
+        get_health(node.id()) != NodeHealth::kFailed) {
+      ++node_counts[node.zone()];
     }
-    spread_count += ++node_counts[node.zone()] <= 2 ? 1 : 0;
   }
-  return node_counts.size() >= kReplicaCount && spread_count < 5;
+  return node_counts;
 }
 
-size_t GetLogMemberCount(const wire::Placement& placement) {
+// With three or more zones, a majority of the members must survive the loss of any zone.
+bool CanPlaceLogMembers(const NodeCountByZone& node_counts, size_t member_count) {
+  const size_t max_per_zone =
+      node_counts.size() >= kReplicaCount ? (member_count - 1) / 2 : member_count;
+  size_t spread_count = 0;
+  for (const auto& [zone, count] : node_counts) spread_count += std::min(count, max_per_zone);
+  return spread_count >= member_count;
+}
+
+// The log tolerates the loss of any minority of this many disks. No failure lowers it.
+size_t GetMinLogMemberCount(const wire::Placement& placement) {
   if (placement.settings().log_member_count() > 0) return placement.settings().log_member_count();
   const size_t node_count =
       std::ranges::count(placement.nodes(), wire::NodeInfo::ACTIVE, &wire::NodeInfo::state);
-  return node_count >= kMinNodesForFiveLogMembers && !NeedsOneLogMemberPerZone(placement)
-             ? 5
-             : kReplicaCount;
+  const NodeCountByZone node_counts =
+      CountLogCandidates(placement, [](NodeId) { return NodeHealth::kHealthy; });
+  const bool needs_one_per_zone =
+      node_counts.size() >= kReplicaCount && !CanPlaceLogMembers(node_counts, 5);
+  return node_count >= kMinNodesForFiveLogMembers && !needs_one_per_zone ? 5 : kReplicaCount;
+}
+
+// With one or two further members, the log restarts after a power loss although one is absent.
+size_t GetLogMemberCount(const wire::Placement& placement, const HealthSource& get_health) {
+  const size_t min_count = GetMinLogMemberCount(placement);
+  if (placement.settings().log_member_count() > 0) return min_count;
+  const NodeCountByZone node_counts = CountLogCandidates(placement, get_health);
+  for (const size_t count : {min_count + 2, min_count + 1}) {
+    if (CanPlaceLogMembers(node_counts, count)) return count;
+  }
+  return min_count;
 }
 
 size_t GetForestCount(std::vector<Candidate> candidates, size_t cell_count) {
@@ -230,7 +255,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health,
     candidates.push_back({&node, &zone, get_health(node.id()), size, GetRoles(node), roles});
   }
   SelectForests(candidates, placement, can_hold_forest);
-  SelectLogNodes(candidates, GetLogMemberCount(placement));
+  SelectLogNodes(candidates, GetLogMemberCount(placement, get_health));
   SelectShards(candidates, placement.slots_size());
   for (const Candidate& candidate : candidates) SetRoles(*candidate.node, candidate.roles);
 }
@@ -238,7 +263,8 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health,
 std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
                                      const HealthSource& get_health) {
   std::vector<NodeId> members = FindNodes(placement, &NodeRoles::log);
-  while (members.size() > std::max(kReplicaCount, GetLogMemberCount(placement))) {
+  const size_t member_count = std::max(kReplicaCount, GetLogMemberCount(placement, get_health));
+  while (members.size() > member_count) {
     const auto failed = std::ranges::find(members, NodeHealth::kFailed, get_health);
     if (failed == members.end()) break;
     members.erase(failed);
@@ -246,11 +272,20 @@ std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
   return members;
 }
 
+uint32_t ChooseMaxLostDiskCount(const wire::Placement& placement, size_t voter_count) {
+  // Fixed roles can ask for more members, and so for more lost disks.
+  const size_t fixed_count = std::ranges::count_if(
+      placement.nodes(),
+      [](const wire::NodeInfo& node) { return node.has_fixed_roles() && GetRoles(node).log; });
+  const size_t min_count = std::max(GetMinLogMemberCount(placement), fixed_count);
+  return voter_count > min_count ? (min_count - 1) / 2 : 0;
+}
+
 bool HasAllLogMembers(const wire::Placement& placement, const wire::LogMembers& members) {
   return members.target().empty() &&
-         std::cmp_greater_equal(
-             members.voters_size(),
-             std::min(GetLogMemberCount(placement), FindNodes(placement, &NodeRoles::log).size()));
+         std::cmp_greater_equal(members.voters_size(),
+                                std::min(GetMinLogMemberCount(placement),
+                                         FindNodes(placement, &NodeRoles::log).size()));
 }
 
 std::vector<NodeRoles> ChooseRoles(size_t node_count, uint32_t core_count,

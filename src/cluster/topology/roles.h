@@ -26,6 +26,10 @@ void AssignRoles(
 std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
                                      const HealthSource& get_health);
 
+// The LogMembers.max_lost_disk_count for `voter_count` voters. It is 0 unless they are more than
+// that count requires, so that a recovery election can omit one.
+uint32_t ChooseMaxLostDiskCount(const wire::Placement& placement, size_t voter_count);
+
 // False during a change of the log's members, and while it has fewer than it should and can have.
 bool HasAllLogMembers(const wire::Placement& placement, const wire::LogMembers& members);
 
