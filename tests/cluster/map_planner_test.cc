@@ -251,8 +251,8 @@ TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {
   }
   InitializePlacement(placement);
   EXPECT_THAT(placement.forest().nodes(), ElementsAre(0, 1, 2, 3));
-  EXPECT_THAT(GetLogMembers(placement), ElementsAre(4, 5, 6, 7, 8));
-  EXPECT_EQ(placement.slots_size(), 55);
+  EXPECT_THAT(GetLogMembers(placement), ElementsAre(4, 5, 6, 7, 8, 9, 10));
+  EXPECT_EQ(placement.slots_size(), 53);
   EXPECT_EQ(std::ranges::count(ChooseRoles(64, 1), true, &NodeRoles::forest), 16);
   EXPECT_EQ(std::ranges::count(ChooseRoles(64, 32), true, &NodeRoles::forest), 8);
 }

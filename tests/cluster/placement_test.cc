@@ -30,7 +30,8 @@ TEST(HomePlacementTest, GivesEverySlotDistinctReplicasAndEveryShardEqualLoad) {
     InitializePlacement(placement);
     const size_t replica_count = std::min<size_t>(node_count, 3);
     EXPECT_GE(placement.forest().nodes_size(), replica_count);
-    EXPECT_EQ(FindNodes(placement, &NodeRoles::log).size(), node_count >= 7 ? 5 : replica_count);
+    EXPECT_EQ(FindNodes(placement, &NodeRoles::log).size(),
+              node_count >= 7 ? 7 : std::min<size_t>(node_count, 5));
 
     std::map<NodeId, size_t> slot_counts;
     for (const wire::ReplicaSet& replicas : placement.slots()) {

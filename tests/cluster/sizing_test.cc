@@ -55,7 +55,7 @@ TEST(SizingTest, AnotherLargeNodeNeverReducesTheShardNodes) {
   for (size_t count = 1; count < 100; ++count)
     EXPECT_LE(count_shards(count), count_shards(count + 1)) << count;
   EXPECT_THAT((std::array{count_shards(8), count_shards(16), count_shards(32), count_shards(64)}),
-              testing::ElementsAre(8, 13, 28, 51));
+              testing::ElementsAre(8, 13, 28, 49));
 }
 
 TEST(SizingTest, RateNeedsItsShareOfAComparableRun) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/topology/map_planner.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {
@@ -67,7 +68,22 @@ TEST(ZonePlacementTest, LogHasFiveMembersIfNoZoneGetsAMajorityOrOneGetsItAnyway)
   for (const std::string_view zones : {"aaaabbc", "aaaabbb", "aaaaaaa", "aaaabcd"}) {
     wire::Placement placement = MakeFounders(zones);
     InitializePlacement(placement);
-    EXPECT_EQ(GetLogMembers(placement).size(), 5) << zones;
+    EXPECT_GE(GetLogMembers(placement).size(), 5) << zones;
+    EXPECT_EQ(GetMaxLostDiskCount(placement.log_members()), 2) << zones;
+  }
+}
+
+TEST(ZonePlacementTest, LogHasFurtherMembersOnlyIfAMajoritySurvivesTheLossOfAZone) {
+  // The zones, the member count and LogMembers.max_lost_disk_count.
+  const std::vector<std::tuple<std::string_view, int, uint32_t>> cases = {
+      {"aaa", 3, 0},     {"aaaa", 4, 1},    {"aabc", 3, 0},    {"abcd", 4, 1},
+      {"aabbc", 5, 1},   {"aaabc", 3, 0},   {"aabbcc", 5, 1},  {"aaaabbb", 7, 2},
+      {"aaaabbc", 5, 0}, {"aaaabcd", 5, 0}, {"aaabbcc", 7, 2}, {"aaaaabc", 3, 0}};
+  for (const auto& [zones, member_count, max_lost_disk_count] : cases) {
+    wire::Placement placement = MakeFounders(zones);
+    InitializePlacement(placement);
+    EXPECT_EQ(placement.log_members().voters_size(), member_count) << zones;
+    EXPECT_EQ(placement.log_members().max_lost_disk_count(), max_lost_disk_count) << zones;
   }
 }
 
@@ -174,7 +190,7 @@ TEST(LogMemberCountTest, ClusterOfOneFounderWithFixedRolesGrowsToThreeMembers) {
   SetRoles(*placement.mutable_nodes(0), {true, true, true});
   placement.mutable_nodes(0)->set_has_fixed_roles(true);
   InitializePlacement(placement);
-  for (wire::NodeInfo node = automatic_node; placement.nodes_size() < 5;) {
+  for (wire::NodeInfo node = automatic_node; placement.nodes_size() < 3;) {
     node.mutable_address()->set_port(placement.nodes_size() + 1);
     AdmitNode(placement, node);
   }
@@ -201,8 +217,8 @@ TEST(LogMemberCountTest, ShrinkingLogKeepsItsRunningMembers) {
   InitializePlacement(placement);
   placement.mutable_nodes(5)->set_state(wire::NodeInfo::DRAINING);
   AssignRoles(placement,
-              [](NodeId node) { return node < 2 ? NodeHealth::kUnknown : NodeHealth::kHealthy; });
-  EXPECT_THAT(FindNodes(placement, &NodeRoles::log), ElementsAre(2, 3, 4));
+              [](NodeId node) { return node == 0 ? NodeHealth::kUnknown : NodeHealth::kHealthy; });
+  EXPECT_THAT(FindNodes(placement, &NodeRoles::log), ElementsAre(1, 2, 3, 4, 6));
 }
 
 }  // namespace

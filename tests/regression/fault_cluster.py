@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -98,6 +99,7 @@ class FaultCluster:
         self.flags = list(flags)
         self.node_flags = {}
         self.environments = {}
+        self.token_directory = tempfile.TemporaryDirectory(prefix="spantree-", dir="/dev/shm")
         self.command_prefixes = {}
         self.is_founded = False
         self.plan_path = self.directory / "recovery.plan"
@@ -118,6 +120,7 @@ class FaultCluster:
 
     def __exit__(self, *exception):
         self.kill_nodes(list(self.processes))
+        self.token_directory.cleanup()
         if self.proxy:
             self.proxy.kill()
             self.proxy.communicate()
@@ -137,6 +140,10 @@ class FaultCluster:
 
     def get_data_directory(self, node):
         return self.directory / f"node-{node}"
+
+    def get_runtime_directory(self, node):
+        """It holds the node's resume token."""
+        return f"{self.token_directory.name}/{node}"
 
     def read_log(self, node):
         return (self.directory / f"node-{node}.log").read_text(errors="replace")
@@ -164,7 +171,11 @@ class FaultCluster:
                     stdin=subprocess.DEVNULL,
                     stdout=log_file,
                     stderr=log_file,
-                    env={**os.environ, **self.environments.get(node, {})},
+                    env={
+                        **os.environ,
+                        "RUNTIME_DIRECTORY": self.get_runtime_directory(node),
+                        **self.environments.get(node, {}),
+                    },
                 )
 
     def found_cluster(self, node):
@@ -187,6 +198,12 @@ class FaultCluster:
             process.send_signal(signal.SIGCONT)
             process.wait()
         self.paused_nodes -= set(nodes)
+
+    def cut_power(self, nodes, signal_number=signal.SIGKILL):
+        """Unlike kill_nodes, it removes the resume tokens. Unsynced data stays."""
+        self.kill_nodes(nodes, signal_number)
+        for node in nodes:
+            shutil.rmtree(self.get_runtime_directory(node), ignore_errors=True)
 
     def pause_node(self, node):
         """Returns once all threads of the node have stopped."""

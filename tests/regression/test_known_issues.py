@@ -1,5 +1,7 @@
 """Each test shows a known issue of the README. A fix removes its mark and its line there."""
 
+import signal
+
 import networkx
 import pandas
 import pytest
@@ -15,14 +17,14 @@ def single_node(make_cluster):
     return cluster
 
 
-@mark_known_issue("the restarted member's disk could be an old image")
-def test_writes_continue_if_a_member_restarts_while_another_is_down(make_cluster):
+@mark_known_issue("the rebooted member's disk could be an old image")
+def test_writes_continue_if_a_member_reboots_while_another_is_down(make_cluster):
     cluster = make_cluster(3, uses_proxy=False)
     cluster.start_and_wait(cluster.members)
     cluster.wait_until_settled()
     cluster.kill_nodes([0])
     cluster.put_link(2, 1)
-    cluster.kill_nodes([1])
+    cluster.cut_power([1], signal.SIGTERM)
     cluster.start_nodes([1])
     update = make_put(2, 2, 3, 1)
     is_acknowledged = poll_until(lambda: cluster.send_updates(2, update)[0] == 200, 10)

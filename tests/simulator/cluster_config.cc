@@ -35,8 +35,15 @@ wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_rol
   return identity;
 }
 
+ClusterConfig SetLogMemberCount(ClusterConfig config, uint32_t log_member_count) {
+  config.settings.set_log_member_count(log_member_count);
+  config.nodes = ChooseRoles(config.nodes.size(), /*core_count=*/1, config.settings);
+  return config;
+}
+
 wire::Placement CreatePlacement(const ClusterConfig& config) {
   wire::Placement placement;
+  *placement.mutable_settings() = config.settings;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
     wire::NodeInfo& info = *placement.add_nodes() = CreateIdentity(node, config.nodes[node]).node();
     info.set_has_fixed_roles(config.has_fixed_roles);

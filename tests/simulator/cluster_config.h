@@ -10,6 +10,9 @@ struct ClusterConfig {
   std::vector<NodeRoles> nodes;  // Indexed by NodeId.
   ClusterOptions options;
   bool has_fixed_roles = true;  // Otherwise `nodes` must be the result of ChooseRoles.
+  wire::ClusterSettings settings;
+  // If it is false, a crash makes a log member rejoin, as in a container with its own /dev/shm.
+  bool keeps_resume_tokens = true;
 };
 
 // For example FindNodes(config, &NodeRoles::log). In ascending order.
@@ -19,6 +22,8 @@ std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId nod
 // The command line of `node`. Its seeds are all nodes up to `last_seed`.
 wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_roles,
                                  NodeId last_seed = 0);
+// Replaces the nodes by as many with automatic roles, of which `log_member_count` have the log.
+ClusterConfig SetLogMemberCount(ClusterConfig config, uint32_t log_member_count);
 wire::Placement CreatePlacement(const ClusterConfig& config);
 
 }  // namespace spantree::sim

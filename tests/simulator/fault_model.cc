@@ -23,7 +23,8 @@ std::optional<wire::Placement> ReadStoredMap(const DiskImage& image) {
 bool IsMinorityOfVoters(const std::set<NodeId>& nodes, const wire::LogMembers& members) {
   const auto member_count =
       std::ranges::count_if(nodes, [&](NodeId node) { return IsLogMember(members, node); });
-  return 2 * member_count < std::min(members.voters_size(), GetFinalVoters(members).size());
+  return 2 * member_count < std::min(members.voters_size(), GetFinalVoters(members).size()) &&
+         std::cmp_less_equal(member_count, GetMaxLostDiskCount(members));
 }
 
 bool IsOldCopyCountCovered(SimulatedCluster& cluster, const wire::Placement& old_map,
@@ -33,8 +34,7 @@ bool IsOldCopyCountCovered(SimulatedCluster& cluster, const wire::Placement& old
     const auto map = ReadStoredMap(cluster.GetMachine(node.id()).disk().TakeSnapshot());
     old_copy_count += map && FindNode(*map, node.id());
   }
-  return std::cmp_less_equal(old_copy_count,
-                             std::max(1, (old_map.log_members().voters_size() - 1) / 2));
+  return old_copy_count <= GetMaxLostDiskCount(old_map.log_members());
 }
 
 bool FaultModel::TryBeginDamage(NodeId node, std::span<const ServiceKind> services) {

@@ -18,7 +18,8 @@ namespace spantree::sim {
 
 // Returns nullopt if a node would join as an empty one with `image`.
 std::optional<wire::Placement> ReadStoredMap(const DiskImage& image);
-// During a member change, true only if it holds for every intermediate list.
+// During a member change, true only if it holds for every intermediate list. False if `nodes` has
+// more members than the list tolerates lost disks.
 bool IsMinorityOfVoters(const std::set<NodeId>& nodes, const wire::LogMembers& members);
 // True if the census of `old_map` allows for `old_copy_count` old copies, besides the disks of the
 // nodes that have been removed without storing that.

@@ -245,7 +245,7 @@ TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAfterARollback) {
 TEST(ForcedRecoveryTest, FlagDoesNotForceAfterARollbackUntilAStartWithoutIt) {
   for (const bool forces_again : {false, true}) {
     SCOPED_TRACE(forces_again);
-    ClusterConfig config = MakeConfigWithoutCheckpoints(7);
+    ClusterConfig config = SetLogMemberCount(MakeConfigWithoutCheckpoints(7), 5);
     config.options.replacement_timeout = 600s;
     RecoveryScenario scenario(config);
     ASSERT_THAT(scenario.GetVoters(), ElementsAre(0, 1, 2, 3, 4));
@@ -391,7 +391,7 @@ TEST(ForcedRecoveryTest, ModelFollowsAnUncheckedNodeThatHasTakenTheForcedHistory
 }
 
 TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
-  RecoveryScenario scenario(MakeConfigWithoutCheckpoints(5));
+  RecoveryScenario scenario(SetLogMemberCount(MakeConfigWithoutCheckpoints(5), 3));
   for (const NodeId node : {0, 1}) {
     scenario.StopNodes({node});
     scenario.WaitUntilVotersAre({node + 1, node + 2, node + 3});

@@ -17,7 +17,7 @@ using testing::HasSubstr;
 TEST(OneHistoryTest, FormerMembersWaitForTheOtherNodes) {
   for (const bool is_second_disk_empty : {true, false}) {
     SCOPED_TRACE(is_second_disk_empty);
-    ReturningDiskScenario scenario(MakeAutomaticConfig(5));
+    ReturningDiskScenario scenario(SetLogMemberCount(MakeAutomaticConfig(5), 3));
     scenario.world().RunFor(2s);
     const DiskImage second_disk = is_second_disk_empty ? DiskImage() : scenario.CopyDisk(1);
     const DiskImage third_disk = scenario.CopyDisk(2);
@@ -39,7 +39,7 @@ TEST(OneHistoryTest, FormerMembersWaitForTheOtherNodes) {
 }
 
 TEST(OneHistoryTest, FormerMembersThatReturnTogetherFollowTheRunningLog) {
-  ReturningDiskScenario scenario(MakeAutomaticConfig(6));
+  ReturningDiskScenario scenario(SetLogMemberCount(MakeAutomaticConfig(6), 3));
   scenario.world().RunFor(2s);
   const DiskImage old_disk = scenario.CopyDisk(2);
   for (const NodeId node : {0, 1}) {

@@ -29,9 +29,8 @@ ClusterConfig MakeConfig(size_t node_count, Duration replacement_timeout) {
 class ResizeScenario : public Scenario {
  public:
   explicit ResizeScenario(size_t node_count, Duration replacement_timeout = 60s)
-      : Scenario(MakeConfig(node_count, replacement_timeout)) {
-    workload_.Start();
-  }
+      : ResizeScenario(MakeConfig(node_count, replacement_timeout)) {}
+  explicit ResizeScenario(ClusterConfig config) : Scenario(std::move(config)) { workload_.Start(); }
 
   Result<wire::NodeList> ChangeNodes(wire::AdminRequest::Action action,
                                      const std::vector<NodeId>& nodes) {
@@ -101,7 +100,7 @@ TEST(ResizeTest, ANodeReturnsAfterAllNodesThatItKnewHaveLeft) {
 }
 
 TEST(ResizeTest, ADeadLogMemberIsReplacedAndIsRefusedAfterItsRemoval) {
-  ResizeScenario scenario(5, 2s);
+  ResizeScenario scenario(SetLogMemberCount(MakeConfig(5, 2s), 3));
   scenario.GetMachine(1).CutPower();
   scenario.WaitUntil("node 3 is a log member", [&] {
     return GetLogMembers(scenario.cluster().GetPlacement()) == std::vector<NodeId>{0, 2, 3};

@@ -5,10 +5,11 @@
 namespace spantree::sim {
 
 ClusterConfig MakeScenarioConfig(std::vector<NodeRoles> nodes) {
-  return {std::move(nodes),
-          {.log = {.segment_bytes = 4096, .min_free_disk_bytes = 65'536},
-           .checkpoint_interval = std::chrono::milliseconds(500),
-           .links_per_checkpoint_block = 20}};
+  return {.nodes = std::move(nodes),
+          .options = {.log = {.segment_bytes = 4096, .min_free_disk_bytes = 65'536},
+                      .checkpoint_interval = std::chrono::milliseconds(500),
+                      .links_per_checkpoint_block = 20},
+          .keeps_resume_tokens = false};
 }
 
 std::vector<NodeRoles> MakeSeparateRoles(size_t log_count, size_t forest_count,

@@ -5,7 +5,8 @@
 
 namespace spantree::sim {
 
-// Options under which checkpoints and truncation happen within seconds.
+// Options under which checkpoints and truncation happen within seconds. Nodes keep no resume token,
+// so that a scenario can use a crash to make a log member rejoin.
 ClusterConfig MakeScenarioConfig(std::vector<NodeRoles> nodes);
 // Dedicated nodes: first the log members, then the forest nodes, then the shard nodes.
 std::vector<NodeRoles> MakeSeparateRoles(size_t log_count, size_t forest_count, size_t shard_count);

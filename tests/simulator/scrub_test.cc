@@ -36,7 +36,7 @@ TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
   for (const ServiceKind kind : {ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard}) {
     int corruption_count = 0;
     for (uint64_t seed = 1; seed <= 12; ++seed) {
-      Scenario scenario(MakeScenarioConfig(ChooseRoles(4)), seed);
+      Scenario scenario(SetLogMemberCount(MakeScenarioConfig(ChooseRoles(4)), 3), seed);
       scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
       // The claim of the stopped node retains the following entries.
       scenario.GetMachine(3).Crash();

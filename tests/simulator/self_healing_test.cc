@@ -65,7 +65,7 @@ TEST(SelfHealingTest, DeadNodesAreReplacedAlthoughTheLeaderKeepsChanging) {
 }
 
 TEST(SelfHealingTest, TimeWithoutALeaderReplacesNothing) {
-  Scenario scenario(MakeAutomaticConfig(10s));
+  Scenario scenario(SetLogMemberCount(MakeAutomaticConfig(10s), 5));
   scenario.WaitUntilSettled();
   const uint64_t revision = scenario.cluster().GetPlacement().revision();
   scenario.GetMachine(0).CutPower();

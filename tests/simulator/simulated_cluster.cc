@@ -105,8 +105,10 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
     }
     if (membership) {
       ClusterOptions options = config_.options;
-      options.log.resume_token_store = std::make_shared<SimulatedTokenStore>(
-          resume_tokens_[node], GetMachine(node).disk().power_loss_count());
+      if (config_.keeps_resume_tokens) {
+        options.log.resume_token_store = std::make_shared<SimulatedTokenStore>(
+            resume_tokens_[node], GetMachine(node).disk().power_loss_count());
+      }
       nodes_[node] = std::make_unique<Node>(options, identity, std::move(*membership));
     }
   }

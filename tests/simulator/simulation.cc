@@ -81,7 +81,7 @@ void DrawHardware(SimulatedCluster& cluster) {
 }
 
 void TraceConfig(const SimulatedCluster& cluster) {
-  const auto& [nodes, options, has_fixed_roles] = cluster.config();
+  const auto& [nodes, options, has_fixed_roles, settings, keeps_resume_tokens] = cluster.config();
   for (NodeId node = 0; node < nodes.size(); ++node) {
     cluster.Trace("node {}: log={} forest={} shard={}", node, nodes[node].log, nodes[node].forest,
                   nodes[node].shard);
@@ -134,6 +134,7 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
 SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mode) {
   Random random(seed);
   ClusterConfig config{DrawRoles(random), DrawClusterOptions(random)};
+  config.keeps_resume_tokens = seed % 5 != 0;
   if (mode.has_bulk_writes) DrawBulkOptions(random, config.options);
   // In some runs, payloads of a few updates travel as streams of several chunks.
   if (seed % 3 == 0) config.options.log.relay = {1 + seed % 100, 1 + seed % 400, 40 + seed % 200};

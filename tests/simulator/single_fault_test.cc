@@ -141,6 +141,8 @@ void CheckFailover(Scenario& scenario, NodeId node, Fault fault, Duration durati
 
 // The log leader, the coordinator, a cell and a shard node.
 std::vector<NodeId> ListOneNodePerRole(Scenario& scenario) {
+  scenario.WaitUntil("the status names a coordinator",
+                     [&] { return scenario.monitor().status().coordinator.has_value(); });
   const ClusterConfig& config = scenario.cluster().config();
   const ClusterStatus status = scenario.monitor().status();
   const NodeId shard = FindNodes(config, &NodeRoles::shard).front();

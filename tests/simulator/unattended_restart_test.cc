@@ -11,6 +11,7 @@ using std::chrono_literals::operator""s;
 ClusterConfig MakeDefaultRolesConfig(size_t node_count) {
   ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
   config.has_fixed_roles = false;
+  config.keeps_resume_tokens = true;
   return config;
 }
 
@@ -79,7 +80,13 @@ class RestartWithMemberDownTest : public testing::Test {
     return AcceptsWrite(scenario, 3);
   }
 
-  Scenario scenario{MakeScenarioConfig(MakeSeparateRoles(3, 1, 3))};
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 3));
+    config.keeps_resume_tokens = true;
+    return config;
+  }
+
+  Scenario scenario{MakeConfig()};
 };
 
 TEST_F(RestartWithMemberDownTest, KilledProcessesResume) {
