@@ -179,12 +179,11 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   };
   const FailedPreVote& pre_vote = raft.failed_pre_vote();
   if (pre_vote.has_recovery_quorum && obstacle_) return describe_obstacle(*obstacle_);
+  const std::string copy_obstacle = fmt::format(
+      "the data directory of {} is a copy: {}",
+      authority_.DescribeNodes(std::array{runtime_.GetAddress().node}), kRestoredCopyRemedy);
   if (pre_vote.is_unanimous && !pre_vote.has_recovery_quorum) {
-    if (authority_.IsRestoredCopy()) {
-      return describe_obstacle(fmt::format(
-          "the data directory of {} is a copy: {}",
-          authority_.DescribeNodes(std::array{runtime_.GetAddress().node}), kRestoredCopyRemedy));
-    }
+    if (authority_.IsRestoredCopy()) return describe_obstacle(copy_obstacle);
     return describe_obstacle(fmt::format(
         "too many of its disks are empty or damaged, or are copies: {}", kLostEntriesRemedy));
   }
@@ -193,9 +192,11 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   if (const auto obstacle = FindNewerMembers(raft.GetMembers()))
     return describe_obstacle(*obstacle);
   const std::optional<ForeignClaim> claim = witness_.GetForeignClaim();
-  return fmt::format("the log waits for its members {}: {}",
+  // Without copies, the election might not need the silent members.
+  return fmt::format("the log waits for its members {}: {}{}",
                      authority_.DescribeNodes(pre_vote.silent_voters),
-                     claim ? claim->description : std::string(kSilentMembersRemedy));
+                     claim ? claim->description : std::string(kSilentMembersRemedy),
+                     authority_.IsRestoredCopy() ? ". Also, " + copy_obstacle : "");
 }
 
 }  // namespace spantree

@@ -29,7 +29,7 @@ def test_write_is_refused_without_a_replica(make_cluster, own_roles, other_roles
 
 
 def test_status_is_unavailable_while_the_disks_of_the_majority_hang(make_cluster, tmp_path):
-    cluster = make_cluster(4, uses_proxy=False)
+    cluster = make_cluster(4, flags=["--log-members", 3], uses_proxy=False)
     for node in range(4):
         cluster.set_library_faults(node, HANG_WRITE_FLAG_FILE=tmp_path / f"hang-{node}")
     cluster.start_and_wait(range(4))
