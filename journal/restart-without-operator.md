@@ -94,7 +94,30 @@ Not modelled: a change of F, the list proof at nine nodes or together with silen
 
 ## Tests
 
-STATUS
+All of these ran on a build with clang and `-O1`. With g++, only the syntax of most changed files was checked.
+
+| Test | Result |
+|---|---|
+| `log_test`, with the new `partial_recovery_test.cc` and `resume_token_test.cc` | Passes. It catches the three new planted bugs, and the two moved ones that were tried. |
+| Random Raft schedules with tokens, stale tokens of other hosts and partial elections | 1,500 seeds from 56000000 pass |
+| `spantree_simulate` from seed 56000000 | 500 plain, 300 `--old-disks`, 200 `--resize`, 100 `--bulk` and 100 `--competing-deltas` pass. Four seeds of five keep tokens. |
+| `simulator_test` | 472 of 473 pass; see below |
+| `cluster_test`, `server_test`, `recovery_test`, `test_log_model.py` | Pass |
+| `test_unattended_restart.py` | Passes 20 times of 20. All three cases fail with release 5f70cec. |
+| Python tests of recovery, membership and stored formats | 214 of them ran, including `test_stored_formats.py`. Five failed: two showed the wrong message below, and three were ported. The others have **not run**. |
+
+**Still failing:** `Quick/LargeClusterLagTest.LagPeersAndBytesStayBoundedWhileTenNodesDie/0`. When a cell dies, the lag is 509 ms, and the limit is 380 ms.
+With five members it is 246 ms, and the test passes. The seventh member also changes the slots and cells, so the cause is not known. The test is unchanged.
+
+Ported tests, of which nobody else has checked the strictness yet:
+
+- Eight simulator scenarios and two Python tests depend on three or five members, and now ask for that count. Six planner tests were adapted to the new counts.
+- `MakeScenarioConfig` keeps no tokens, so that `Crash` still exercises rejoining; `CrashLoopTest` would otherwise test nothing. `test_isolated_old_disk_stops_...` removes the tokens.
+  Other Python tests that kill processes in order to cause a recovery election may now pass without one.
+- The simulator's fault model allows F lost disks instead of any minority of the voters. That is the same number for a given cluster.
+
+The tests showed two costs of four voters on four nodes. Two dead nodes now always stop the log, which survived before if one of them was no member.
+And a copy of three of the nodes asked for the fourth instead of reporting that it is a copy; the message now says both.
 
 ## What remains
 

@@ -73,7 +73,7 @@ def test_forest_is_in_several_zones_although_one_zone_has_larger_nodes(make_clus
 
 
 def test_dead_member_is_replaced_after_the_removal_of_another_dead_node(make_cluster):
-    cluster = make_cluster(4, ["--replacement-timeout", 5], 5, uses_proxy=False)
+    cluster = make_cluster(4, ["--replacement-timeout", 5, "--log-members", 3], 5, uses_proxy=False)
     cluster.start_and_wait(range(4))
     table = cluster.wait_until_settled()
     other, *_, member = sorted(table, key=lambda node: table[node]["log_member"])

@@ -61,7 +61,7 @@ TEST(FullDiskTest, ReturningNodeHasSpaceForCheckpointsThatExceedTheMinimumOfFree
 }
 
 TEST(FullDiskTest, DeadReplicaIsReplacedAfterItsRetainedLogHasFilledTheDisks) {
-  ClusterConfig config = MakeConfig(4);
+  ClusterConfig config = SetLogMemberCount(MakeConfig(4), 3);
   config.options.replacement_timeout = 15s;
   Scenario scenario(config);
   LimitDisks(scenario, 200'000);
