@@ -69,6 +69,7 @@ inline restart_node() {
 #endif
   REMOVE(unrestarted_voters, self);
   rejoin_ids[self] = 0;
+  has_grant_message = has_grant_message && !(GRANT_NAMES_BOOT && token_node == self);
   for (peer : 0 .. NODE_COUNT - 1) { REMOVE(recovery_voters[peer], self) }
   if
   :: census_holder == self || (CENSUS_FOLLOWS_VOTER_BOOTS && census_holder != NO_NODE &&
@@ -83,6 +84,7 @@ inline erase_log() {
   restart_node();
   logs[self] = 0;
   terms[self] = 0;
+  has_later_recovery_vote = has_later_recovery_vote && token_node != self;
   REMOVE(joined_nodes, self);
   INSERT(lost_nodes, self)
 }

@@ -34,9 +34,17 @@ inline run_any_step() {
 #if HAS_INTACT_RESTARTS
   :: STEP(IS_IN_CLUSTER(self), restart_node())
 #endif
-#if MAX_TOKEN_COPIES > 0
+#if HAS_TOKEN_HANDOVER
+  :: STEP(CAN_LEAVE_TOKEN, deposit_token())
+  :: STEP(has_deposit_message && token_copy_count == 0, accept_deposit())
+  :: STEP(token_copy_count > 0 && token_node == self, grant_token())
+  :: STEP(token_node == self && CAN_START_FROM_OLD_COPY, start_from_token_disk())
+  :: STEP(CAN_REDEEM, redeem_token())
+#elif MAX_TOKEN_COPIES > 0
   :: STEP(CAN_LEAVE_TOKEN, stop_with_token())
   :: STEP(CAN_RESUME, resume_with_token())
+#endif
+#if MAX_TOKEN_COPIES > 0
   :: STEP(CAN_PROPOSE_INCARNATION, propose_incarnation())
 #endif
 #if MAX_REJOIN_ENTRIES > 0

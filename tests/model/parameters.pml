@@ -81,6 +81,9 @@
 #ifndef HAS_TARGET_ENTRIES
 #define HAS_TARGET_ENTRIES 0 /* 0: no list only sets or clears the target of a change. */
 #endif
+#ifndef HAS_TOKEN_HANDOVER
+#define HAS_TOKEN_HANDOVER 0 /* 0: the token stays on its host. 1: a peer holds it instead. */
+#endif
 #ifndef HAS_EARLY_CENSUS
 #define HAS_EARLY_CENSUS 0 /* 0: the census and the pre-vote are one step. */
 #endif
@@ -109,6 +112,15 @@
 #endif
 #ifndef TOKEN_HAS_POSITION
 #define TOKEN_HAS_POSITION 1 /* 0: the token resumes a member with any disk image. */
+#endif
+#ifndef TICKET_IS_SINGLE_USE
+#define TICKET_IS_SINGLE_USE 1 /* 0: the holder accepts a duplicate of a deposit. */
+#endif
+#ifndef GRANT_NAMES_BOOT
+#define GRANT_NAMES_BOOT 1 /* 0: a later boot accepts a duplicate of a grant. */
+#endif
+#ifndef RECOVERY_VOTE_VOIDS_TOKEN
+#define RECOVERY_VOTE_VOIDS_TOKEN 1
 #endif
 #ifndef CHECKS_INCARNATION
 #define CHECKS_INCARNATION 1

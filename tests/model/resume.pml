@@ -10,6 +10,11 @@ inline stop_with_token() {
   restart_node()
 }
 
+inline start_from_token_disk() {
+  start_from_old_copy(token_log);
+  terms[self] = token_term
+}
+
 /* If the current disk does not match, the node returns to the disk that it had with the token. */
 #define MATCHES_TOKEN (logs[self] == token_log && terms[self] == token_term)
 #define CAN_RESUME \
@@ -18,9 +23,37 @@ inline stop_with_token() {
 inline resume_with_token() {
   if
   :: MATCHES_TOKEN || (!TOKEN_HAS_POSITION && logs[self] != 0) -> restart_node()
-  :: else -> start_from_old_copy(token_log); terms[self] = token_term
+  :: else -> start_from_token_disk()
   fi;
   token_copy_count--;
+  is_token_resumed = true;
+  INSERT(active_nodes, self)
+}
+
+/* The handover of src/raft/raft_handover.cc. The holder's identity is irrelevant, and so is its
+ * failure, since no step is forced. The node runs without the token until it redeems a grant, so
+ * its disk can be ahead of the token, or have been rolled back and have caught up again. */
+inline deposit_token() {
+  stop_with_token();
+  token_copy_count = 0;
+  has_deposit_message = true
+}
+
+inline accept_deposit() {
+  token_copy_count = 1;
+  has_deposit_message = !TICKET_IS_SINGLE_USE
+}
+
+inline grant_token() {
+  token_copy_count = 0;
+  has_grant_message = true
+}
+
+#define CAN_REDEEM \
+  (token_node == self && has_grant_message && HAS(joined_nodes & ~active_nodes, self) && \
+   IS_PREFIX(token_log, logs[self]) && terms[self] >= token_term && \
+   !LAST_ENTRY(self).retires_token && !(RECOVERY_VOTE_VOIDS_TOKEN && has_later_recovery_vote))
+inline redeem_token() {
   is_token_resumed = true;
   INSERT(active_nodes, self)
 }

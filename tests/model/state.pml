@@ -116,6 +116,8 @@ byte token_node = NO_NODE;
 byte token_copy_count, token_log, token_term;
 bool is_token_resumed; /* token_node is active because of it. */
 bool has_proposed_incarnation;
+bool has_deposit_message, has_grant_message; /* Each can be delivered any number of times. */
+bool has_later_recovery_vote; /* On the disk of token_node: recovery_vote_term > token_term. */
 /* IncarnationTable::IsRetired, in the log of `other_node`. */
 #define IS_RETIRED(node, other_node) \
   (CHECKS_INCARNATION && is_token_resumed && node == token_node && \
