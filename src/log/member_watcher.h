@@ -1,5 +1,6 @@
 // Applies the failure monitor to the log members: it tells Raft whether a silent one is merely
-// busy, and moves the leadership away from a member that reaches a majority only through relays.
+// busy, and moves the leadership away from a member that is starved of CPU time, or reaches a
+// majority only through relays.
 #pragma once
 
 #include "raft/raft.h"
@@ -38,6 +39,13 @@ class MemberWatcher {
       // The first one that is eligible takes effect.
       for (const NodeId voter : voters) raft.TransferLeadership(voter);
       has_led_without_relays_ = !raft.IsTransferringLeadership();
+    }
+    if (!raft.IsLeader()) return;
+    for (const NodeId voter : voters) {
+      if (FailureMonitor::IsStarved(monitor_.timeouts(), monitor_.GetTimerLateness(*raft.leader()),
+                                    monitor_.GetTimerLateness(voter))) {
+        raft.TransferLeadership(voter);
+      }
     }
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace spantree {
 
@@ -50,6 +51,24 @@ bool Balancer::AwaitsTransfer(const OpenCall& call) const {
   return call.watch && rpc_.IsTransferring(call.first_hop);
 }
 
+NodeId Balancer::ChooseNode(const std::vector<NodeId>& nodes) {
+  std::erase_if(penalty_end_times_, [&](const auto& entry) { return entry.second <= GetTime(); });
+  const Duration min_lateness = std::ranges::min(
+      nodes | std::views::transform(std::bind_front(&FailureMonitor::GetTimerLateness, &monitor_)));
+  return std::ranges::min(nodes, {}, [&](NodeId node) {
+    const bool is_starved = node != rpc_.runtime().GetAddress().node &&
+                            FailureMonitor::IsStarved(
+                                monitor_.timeouts(), monitor_.GetTimerLateness(node), min_lateness);
+    return std::tuple(monitor_.IsSuspected(node), penalty_end_times_.contains(node), is_starved);
+  });
+}
+
+// If that node has failed too, it is suspected by the time at which it would get a copy.
+void Balancer::MonitorNextNode(const OpenCall& call, std::vector<NodeId> nodes) {
+  std::erase(nodes, call.node);
+  if (!nodes.empty()) monitor_.ExpectReply(ChooseNode(nodes));
+}
+
 void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
   const TimePoint now = GetTime();
   const bool has_failed = call.watch && call.watch->HasFailed();
@@ -76,6 +95,9 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
       nodes.empty() ? std::min(outage_start_time_, outage_start_time) : TimePoint::max();
   if (nodes.empty()) return;
   const bool awaits_reply = call.watch && std::ranges::count(nodes, call.node) > 0;
+  if (awaits_reply && call.first_hop.node == call.node && monitor_.IsSuspected(call.node)) {
+    MonitorNextNode(call, nodes);
+  }
   const bool can_send =
       call.PermitsCopy() && (call.watch || now - call.start_time < call.policy.retry_timeout);
   if (awaits_reply || can_send) call.progress_time = now;
@@ -100,11 +122,7 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
     call.failure_time = now;
     return;
   }
-  std::erase_if(penalty_end_times_, [&](const auto& entry) { return entry.second <= now; });
-  SendCopy(call_id, call, std::ranges::min(nodes, {}, [this](NodeId node) {
-             return std::pair(2 * monitor_.GetSilence(node) >= monitor_.timeouts().failure_timeout,
-                              penalty_end_times_.contains(node));
-           }));
+  SendCopy(call_id, call, ChooseNode(nodes));
 }
 
 void Balancer::SendCopy(uint64_t call_id, OpenCall& call, NodeId node) {

@@ -99,6 +99,8 @@ class Balancer {
 
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }
   bool AwaitsTransfer(const OpenCall& call) const;
+  NodeId ChooseNode(const std::vector<NodeId>& nodes);
+  void MonitorNextNode(const OpenCall& call, std::vector<NodeId> nodes);
   void SendIfDue(uint64_t call_id, OpenCall& call);
   void SendCopy(uint64_t call_id, OpenCall& call, NodeId node);
   void HandleReply(uint64_t call_id, uint64_t copy_number, NodeId node,

@@ -12,6 +12,9 @@ namespace {
 constexpr int64_t kRecentTimeoutCount = 4;
 constexpr int64_t kRetentionTimeoutCount = 40;
 constexpr size_t kMaxRelayProbesPerTick = 4;
+// The timer lateness is a moving average over this many ticks. Each counts with at most the failure
+// timeout, so a single pause has little effect.
+constexpr double kLatenessTickCount = 256;
 
 void EncodeAddress(Address address, wire::Route::Address& encoded) {
   encoded.set_node(address.node);
@@ -67,6 +70,7 @@ class FailureMonitor::MonitorService : public Service {
       wire::Message message;
       message.set_boot_id(monitor_.boot_id_);
       message.set_has_current_forest(monitor_.has_current_forest_);
+      message.set_timer_lateness_ms(monitor_.timer_lateness_ms_);
       message.mutable_probe()->set_confirms_relay(probe.confirms_relay);
       message.mutable_probe()->set_is_reply(probe.is_reply);
       SendThroughRelay(runtime_, {probe.node, ServiceKind::kMonitor}, probe.relay,
@@ -79,7 +83,17 @@ class FailureMonitor::MonitorService : public Service {
     return node == monitor_.self_ || monitor_.IsRecent(monitor_.GetPeer(node).direct_message_tick);
   }
 
+  void MeasureTimerLateness() {
+    const TimePoint now = runtime_.GetTime();
+    const Timeouts& timeouts = monitor_.timeouts_;
+    const Duration lateness = now - std::exchange(due_time_, now + timeouts.GetTickInterval());
+    timer_lateness_ +=
+        (std::clamp(lateness, {}, timeouts.failure_timeout) - timer_lateness_) / kLatenessTickCount;
+    monitor_.timer_lateness_ms_ = static_cast<uint32_t>(timer_lateness_.count());
+  }
+
   void HandleTick() {
+    MeasureTimerLateness();
     runtime_.Schedule(monitor_.timeouts_.GetTickInterval(), [this] { HandleTick(); });
     confirmed_nodes_.clear();
     UpdatePeers([this] {
@@ -159,6 +173,8 @@ class FailureMonitor::MonitorService : public Service {
 
   FailureMonitor& monitor_;
   Runtime& runtime_;
+  TimePoint due_time_ = runtime_.GetTime();  // Of the next tick.
+  std::chrono::duration<double, std::milli> timer_lateness_{};
   std::vector<Probe> unsent_probes_;
   std::set<NodeId> confirmed_nodes_;  // They have been asked to confirm a relay in this tick.
 };
@@ -185,6 +201,12 @@ bool FailureMonitor::IsReachable(NodeId node) const {
 Duration FailureMonitor::GetSilence(NodeId node) const {
   const std::lock_guard lock(mutex_);
   return GetPeer(node).silent_ticks * timeouts_.GetTickInterval();
+}
+
+Duration FailureMonitor::GetTimerLateness(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  return std::chrono::milliseconds(node == self_ ? timer_lateness_ms_.load()
+                                                 : GetPeer(node).timer_lateness_ms);
 }
 
 bool FailureMonitor::LacksCurrentForest(NodeId node) const {
@@ -217,6 +239,7 @@ void FailureMonitor::SendMessage(Runtime& runtime, Address destination, wire::Me
     relay = FindRelay(peer);
     message.set_boot_id(boot_id_);
     message.set_has_current_forest(has_current_forest_);
+    message.set_timer_lateness_ms(timer_lateness_ms_);
   }
   SendThroughRelay(runtime, destination, relay, std::move(message));
 }
@@ -254,8 +277,11 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
     peer.reply_tick = tick_;
   }
   // A message to an alias has no state of its sender.
-  if (message.boot_id() != 0)
+  if (message.boot_id() != 0) {
     peer.stale_forest_tick = message.has_current_forest() ? kNever : tick_;
+    peer.timer_lateness_ms = message.timer_lateness_ms();
+  }
+  message.clear_timer_lateness_ms();
   message.clear_route();
   message.clear_boot_id();
   return sender;

@@ -33,6 +33,9 @@ class FailureMonitor {
   // True for this node, and for one that has replied within the failure timeout. A node that is not
   // monitored can be neither failed nor reachable.
   bool IsReachable(NodeId node) const;
+  // True after half of the failure timeout. A caller then monitors its next choice, so that two
+  // failed nodes do not cost two timeouts.
+  bool IsSuspected(NodeId node) const { return 2 * GetSilence(node) >= timeouts_.failure_timeout; }
   // For how long `node` has been monitored without a round trip.
   Duration GetSilence(NodeId node) const;
   // Monitors `node` until its next round trip, as a request does.
@@ -45,6 +48,14 @@ class FailureMonitor {
   void SetForestCurrent(bool is_current) { has_current_forest_ = is_current; }
   // As of the last message from `node`; false without a recent one.
   bool LacksCurrentForest(NodeId node) const;
+
+  // By how much the node's last few hundred ticks were late on average, as of its last message.
+  // That is about how long any message waits there for a CPU.
+  Duration GetTimerLateness(NodeId node) const;
+  // True if a role should move from a node with `lateness` to one with `other_lateness`.
+  static bool IsStarved(const Timeouts& timeouts, Duration lateness, Duration other_lateness) {
+    return 2 * lateness > timeouts.GetTickInterval() && lateness > 4 * other_lateness;
+  }
 
   // Creates the service of ServiceKind::kMonitor.
   std::unique_ptr<Service> CreateService(Runtime& runtime);
@@ -67,6 +78,7 @@ class FailureMonitor {
     int64_t silent_ticks = 0;
     uint64_t failure_count = 0;  // Includes restarts.
     uint32_t boot_id = 0;
+    uint32_t timer_lateness_ms = 0;
     int64_t use_tick = 0;
     int64_t reply_tick = kNever;
     int64_t direct_message_tick = kNever;
@@ -88,6 +100,7 @@ class FailureMonitor {
   const Timeouts timeouts_;
   const int64_t failure_ticks_;
   std::atomic<bool> has_current_forest_ = false;
+  std::atomic<uint32_t> timer_lateness_ms_ = 0;
   mutable std::mutex mutex_;
   uint32_t boot_id_ = 0;
   int64_t tick_ = 0;

@@ -147,12 +147,19 @@ TEST(CoordinatorTest, AsksAReplicaThatAnnouncesShards) {
   EXPECT_EQ(node.AddWrite(), SendToEach({2, 3, 4}, "request 1..2 []"));
 }
 
+TEST(CoordinatorChoiceTest, WatchesItsTwoNearestAvailablePredecessors) {
+  EpochTranscript node(4);
+  EXPECT_EQ(node.protocol.ListWatchedNodes(), (std::vector<NodeId>{3, 2}));
+  node.unavailable_nodes = {3};
+  EXPECT_EQ(node.protocol.ListWatchedNodes(), (std::vector<NodeId>{3, 2, 1}));
+}
+
 TEST(CoordinatorChoiceTest, ContinuesTheOpenAttemptOnceAllPredecessorsAreUnavailable) {
   EpochTranscript node(3);
   node.AddWrite();
   node.AddWrite();
   node.ReceiveRequest(1, node.MakeId(1));
-  EXPECT_EQ(node.protocol.ListWatchedNodes(), std::vector<NodeId>{2});
+  EXPECT_EQ(node.protocol.ListWatchedNodes(), (std::vector<NodeId>{2, 1}));
   node.unavailable_nodes = {2};
   EXPECT_EQ(node.protocol.ListWatchedNodes(), (std::vector<NodeId>{2, 1}));
   EXPECT_EQ(node.AdvanceTime(500ms), Lines());

@@ -41,12 +41,25 @@ ClusterConfig SetLogMemberCount(ClusterConfig config, uint32_t log_member_count)
   return config;
 }
 
+ClusterConfig MakeZonedConfig(size_t node_count, uint32_t zone_count) {
+  ClusterConfig config{.nodes = std::vector<NodeRoles>(node_count),
+                       .has_fixed_roles = false,
+                       .zone_count = zone_count};
+  std::ranges::transform(CreatePlacement(config).nodes(), config.nodes.begin(), GetRoles);
+  return config;
+}
+
+std::string GetZoneName(const ClusterConfig& config, NodeId node) {
+  return config.zone_count > 0 ? std::to_string(node % config.zone_count) : "";
+}
+
 wire::Placement CreatePlacement(const ClusterConfig& config) {
   wire::Placement placement;
   *placement.mutable_settings() = config.settings;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
     wire::NodeInfo& info = *placement.add_nodes() = CreateIdentity(node, config.nodes[node]).node();
     info.set_has_fixed_roles(config.has_fixed_roles);
+    info.set_zone(GetZoneName(config, node));
   }
   InitializePlacement(placement);
   return placement;

@@ -13,6 +13,7 @@ struct ClusterConfig {
   wire::ClusterSettings settings;
   // If it is false, a crash makes a log member rejoin, as in a container with its own /dev/shm.
   bool keeps_resume_tokens = true;
+  uint32_t zone_count = 0;  // A node's zone is its id modulo this. Without zones it is 0.
 };
 
 // For example FindNodes(config, &NodeRoles::log). In ascending order.
@@ -24,6 +25,9 @@ wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_rol
                                  NodeId last_seed = 0);
 // Replaces the nodes by as many with automatic roles, of which `log_member_count` have the log.
 ClusterConfig SetLogMemberCount(ClusterConfig config, uint32_t log_member_count);
+// The default roles and options for nodes in `zone_count` zones.
+ClusterConfig MakeZonedConfig(size_t node_count, uint32_t zone_count);
+std::string GetZoneName(const ClusterConfig& config, NodeId node);
 wire::Placement CreatePlacement(const ClusterConfig& config);
 
 }  // namespace spantree::sim

@@ -33,6 +33,8 @@ class LagProbe {
     return std::exchange(max_lag_, {});
   }
 
+  Duration max_write_latency() const { return max_write_latency_; }
+
   void SendWrite() {
     CheckedClient& client = scenario_.client();
     const Duration send_time = scenario_.world().GetTime();
@@ -44,7 +46,8 @@ class LagProbe {
     if (last_sequence_ - visible_count_ == kMaxOpenWrites) return;
     const RequestId id = client.history().AddRequest(scenario_.generator().DrawUpdates(), session_,
                                                      ++last_sequence_);
-    client.Write(node_, id, [this, record_lag](const Result<VersionRange>& versions) {
+    client.Write(node_, id, [=, this](const Result<VersionRange>& versions) {
+      max_write_latency_ = std::max(max_write_latency_, scenario_.world().GetTime() - send_time);
       if (!versions) return record_lag(versions.error());
       scenario_.client().AnswerQueries(node_, {TotalQuery{}}, versions->last, record_lag);
     });
@@ -59,6 +62,7 @@ class LagProbe {
   uint64_t last_sequence_ = 0;
   uint64_t visible_count_ = 0;
   Duration max_lag_{};
+  Duration max_write_latency_{};
 };
 
 // The read replica is also the hub in a large cluster.
@@ -180,6 +184,73 @@ TEST_P(LargeClusterLagTest, LagPeersAndBytesStayBoundedWhileTenNodesDie) {
 INSTANTIATE_TEST_SUITE_P(Quick, LargeClusterLagTest, testing::Values(70));
 // Takes about four minutes.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Full, LargeClusterLagTest, testing::Values(1000));
+
+// The parameter is the node count.
+class ZoneLossTest : public testing::TestWithParam<NodeId> {};
+
+TEST_P(ZoneLossTest, LossOfAnyOneOfThreeZonesCostsOneFailureTimeout) {
+  const NodeId node_count = GetParam();
+  for (NodeId zone = 0; zone < 3; ++zone) {
+    Scenario scenario(MakeZonedConfig(node_count, 3), /*seed=*/1 + zone,
+                      {.site_count = 300, .link_count = 1000});
+    scenario.world().network().options() = {.min_latency = 1ms, .max_latency = 2ms};
+    std::deque<LagProbe> probes;
+    for (NodeId node = node_count - 9; node < node_count; ++node) {
+      if (node % 3 != zone) probes.emplace_back(scenario, node);
+    }
+    for (int step = 0; step < 40; ++step) {
+      for (NodeId node = zone; step == 10 && node < node_count; node += 3) {
+        scenario.GetMachine(node).CutPower();
+      }
+      for (LagProbe& probe : probes) probe.SendWrite();
+      scenario.world().RunFor(20ms);
+    }
+    Duration stall{};
+    for (LagProbe& probe : probes) {
+      probe.AwaitMaxLag();
+      stall = std::max(stall, probe.max_write_latency());
+    }
+    fmt::print("zone {}: write stall {} ms\n", zone, stall / 1ms);
+    EXPECT_LE(stall / 1ms, 380) << "zone=" << zone;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Quick, ZoneLossTest, testing::Values(9, 32, 48, 64));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, ZoneLossTest,
+                         testing::Values(12, 16, 24, 70, 100, 200));
+
+NodeId DrawOtherShard(Scenario& scenario, NodeId excluded_node) {
+  std::vector<NodeId> nodes = FindNodes(scenario.cluster().config(), &NodeRoles::shard);
+  std::erase(nodes, excluded_node);
+  return scenario.cluster().random().DrawElement(nodes);
+}
+
+// The holder runs for 5 ms of every 100 ms, as under a CPU quota.
+TEST(StarvedNodeTest, LeaderAndCoordinatorLoseTheirRoles) {
+  for (const bool starves_leader : {true, false}) {
+    SCOPED_TRACE(fmt::format("starves_leader={}", starves_leader));
+    Scenario scenario({ChooseRoles(9)});
+    const auto get_holder = [&] {
+      const ClusterStatus& status = scenario.monitor().status();
+      return starves_leader ? status.leader : status.coordinator.value();
+    };
+    const NodeId starved_node = get_holder();
+    LagProbe probe(scenario, DrawOtherShard(scenario, starved_node));
+    const auto measure_lag = [&](int period_count) {
+      for (int period = 0; period < period_count; ++period) {
+        scenario.GetMachine(starved_node).Pause();
+        probe.RunFor(95ms);
+        scenario.GetMachine(starved_node).Resume();
+        scenario.world().RunFor(5ms);
+      }
+      return probe.AwaitMaxLag();
+    };
+    EXPECT_GE(measure_lag(10), 95ms);
+    measure_lag(100);
+    EXPECT_NE(get_holder(), starved_node);
+    EXPECT_LT(measure_lag(20) / 1ms, 50);
+  }
+}
 
 // The nodes learn of the move at different times, so they disagree about the cells meanwhile.
 TEST(JobMoveTest, MoveOfALostCellOrCoordinatorDelaysNoEpoch) {

@@ -402,6 +402,7 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
               is_failed || (!reports_.IsReachable(state) &&
                             reports_.HasTimedOut(state, context_.options.timeouts.GetJobTimeout())),
           .apply_ns_per_change = report != nullptr ? report->apply_ns_per_change() : 0,
+          .timer_lateness = context_.failure_monitor.GetTimerLateness(address.node),
           .proven_capacity = reports_.GetProvenCapacity(address)};
 }
 

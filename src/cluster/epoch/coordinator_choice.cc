@@ -46,9 +46,10 @@ void CoordinatorChoice::HandleRequest(NodeId coordinator, const wire::EpochReque
 
 std::vector<NodeId> CoordinatorChoice::ListWatchedNodes() const {
   std::vector<NodeId> nodes;
+  int available_count = 0;  // With two, adjacent nodes that fail together cost one timeout.
   for (size_t rank = context_.topology.GetRank(context_.node); rank-- > 0;) {
     nodes.push_back(context_.topology.takeover_order[rank]);
-    if (context_.is_available(nodes.back())) break;
+    if (context_.is_available(nodes.back()) && ++available_count == 2) break;
   }
   return nodes;
 }

@@ -23,8 +23,8 @@ class CoordinatorChoice {
   TimePoint GetDeadline() const { return wait_ ? wait_->check_time : TimePoint::max(); }
   void HandleRequest(NodeId coordinator, const wire::EpochRequest& request);
 
-  // The nodes whose failure this node must notice: its predecessors, back to the nearest available
-  // one. So each node has one watcher, however many replicas there are.
+  // The nodes whose failure this node must notice: its predecessors, back to the second available
+  // one. So each node has two watchers, however many replicas there are.
   std::vector<NodeId> ListWatchedNodes() const;
   void FillReport(wire::ServiceReport& report) const;
 

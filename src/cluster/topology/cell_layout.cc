@@ -63,6 +63,17 @@ void AppendMissingNodes(const Nodes& nodes, std::vector<NodeId>& output) {
   }
 }
 
+// The loss of a zone then costs one failover.
+void PreferAnotherZoneSecond(const wire::Placement& placement, std::span<NodeId> nodes) {
+  const auto get_zone = [&](NodeId node) -> std::string_view {
+    const wire::NodeInfo* info = FindNode(placement, node);
+    return info != nullptr ? info->zone() : std::string_view();
+  };
+  const auto second = std::ranges::find_if(
+      nodes, [&](NodeId node) { return get_zone(node) != get_zone(nodes[0]); });
+  if (second != nodes.end()) std::rotate(nodes.begin() + 1, second, second + 1);
+}
+
 }  // namespace
 
 int GetTreeDepth(const wire::Placement& placement, const ClusterOptions& options) {
@@ -119,6 +130,7 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
   }
   AppendMissingNodes(cells, preferred_forests_);
   AppendMissingNodes(forest.nodes(), preferred_forests_);
+  PreferAnotherZoneSecond(placement, std::span(preferred_forests_).first(cells_.size()));
   if (GetTreeDepth(placement, options) > 1 && preferred_forests_.size() > cells_.size()) {
     // If three cells fail, the cause probably affects all. Their shards spread over the others.
     const auto others = std::span(preferred_forests_).subspan(cells_.size());

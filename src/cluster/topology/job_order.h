@@ -11,7 +11,8 @@
 namespace spantree {
 
 // Exchanges each node that has a job, and is lost or far slower than the median replica, with the
-// fastest read replica, except with the last one.
+// fastest read replica, except with the last one. A coordinator that is starved of CPU time is
+// exchanged with any replica that is not.
 void ReassignFaultyJobs(wire::Placement& placement, const ClusterOptions& options,
                         const ConditionSource& get_condition);
 

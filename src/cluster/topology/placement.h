@@ -75,6 +75,7 @@ struct ReplicaCondition {
   uint64_t memory_bytes = 0;  // Of the replica.
   bool is_lost = false;       // Unreachable for longer than a restart takes, or failed.
   uint64_t apply_ns_per_change = 0;  // Of a forest replica; 0 if unknown.
+  Duration timer_lateness{};         // Of the node; see FailureMonitor.
   ProvenCapacity proven_capacity;    // For the node's memory limit.
 };
 // The slot of a forest replica is Slot(). Must accept any address.
