@@ -1,6 +1,5 @@
 import re
 import shutil
-import tempfile
 
 import pytest
 
@@ -14,14 +13,6 @@ from synced_table import SyncedTable  # noqa: E402
 from verified_cluster import VerifiedCluster  # noqa: E402
 
 SANITIZER_REPORT = ".*runtime error: .*|.*Sanitizer: .*"
-
-
-@pytest.fixture(autouse=True)
-def runtime_directory(monkeypatch):
-    """It holds the nodes' resume tokens."""
-    with tempfile.TemporaryDirectory(prefix="spantree-", dir="/dev/shm") as directory:
-        monkeypatch.setenv("RUNTIME_DIRECTORY", directory)
-        yield directory
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """Runs one `spantree node` process per node."""
 
 import json
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -50,8 +51,11 @@ class Nodes:
         return [entry["primary_slots"] for entry in entries if "shard" in entry["roles"]]
 
     def kill_node(self, index: int) -> None:
+        """Also removes the node's resume token, as a power loss does."""
         self.processes[index].kill()
         self.processes[index].wait()
+        for path in Path(os.environ["RUNTIME_DIRECTORY"]).glob(f"*-{self.get_address(index)}"):
+            path.unlink()
 
     def erase_node(self, index: int) -> None:
         self.kill_node(index)

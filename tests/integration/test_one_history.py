@@ -40,9 +40,7 @@ def assert_refuses_all_requests(url, text):
     assert send_request(url, "/v1/updates", body).status == 503
 
 
-def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(
-    nodes, runtime_directory
-):
+def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(nodes):
     nodes.start_node(0, [0], *FOUNDING_FLAGS)
     nodes.found_cluster(0)
     put_link(nodes.get_url(0), "1")
@@ -55,7 +53,6 @@ def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(
 
     for index in (1, 2, 0):
         nodes.kill_node(index)
-    shutil.rmtree(runtime_directory)  # As after a power loss.
     restore_disk_image(old_disk, nodes.directory / "0")
     nodes.start_node(0, [0])
     # No protocol can prevent this: the node hears no one, and its disk knows no one.

@@ -190,7 +190,8 @@ class FaultCluster:
         self.found_cluster(min(nodes))
         wait_for_result(lambda: self.are_nodes_ready(nodes), f"nodes {list(nodes)} are ready")
 
-    def kill_nodes(self, nodes, signal_number=signal.SIGKILL):
+    def kill_processes(self, nodes, signal_number=signal.SIGKILL):
+        """The machines keep running, and so keep the resume tokens."""
         processes = [self.processes.pop(node) for node in list(nodes) if node in self.processes]
         for process in processes:
             process.send_signal(signal_number)
@@ -199,9 +200,10 @@ class FaultCluster:
             process.wait()
         self.paused_nodes -= set(nodes)
 
-    def cut_power(self, nodes, signal_number=signal.SIGKILL):
-        """Unlike kill_nodes, it removes the resume tokens. Unsynced data stays."""
-        self.kill_nodes(nodes, signal_number)
+    def kill_nodes(self, nodes, signal_number=signal.SIGKILL):
+        """Also removes the resume tokens, as a reboot or a power loss does. Unsynced data stays."""
+        nodes = list(nodes)
+        self.kill_processes(nodes, signal_number)
         for node in nodes:
             shutil.rmtree(self.get_runtime_directory(node), ignore_errors=True)
 

@@ -8,7 +8,7 @@ from fault_cluster import wait_for_result
 
 @pytest.fixture
 def cluster(make_cluster):
-    cluster = make_cluster(4, uses_proxy=False)
+    cluster = make_cluster(4, ["--log-members", 3], uses_proxy=False)
     cluster.start_and_wait(range(4))
     return cluster
 

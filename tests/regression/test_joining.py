@@ -48,7 +48,7 @@ def test_seed_with_another_cluster_name_is_ignored(make_cluster):
 
 
 def test_emptied_member_that_is_its_own_seed_rejoins(make_cluster):
-    cluster = make_cluster(4, uses_proxy=False)
+    cluster = make_cluster(4, ["--log-members", 3], uses_proxy=False)
     cluster.start_and_wait(range(4))
     cluster.put_link(0, 1, cost=5)
     assert 3 not in cluster.get_log_members()

@@ -85,7 +85,7 @@ def test_growth_after_removal_and_election_does_not_wait_for_a_dead_gateway(
     cluster.seeds = [0, 1, 2]
     cluster.start_and_wait([8, 9, 10])
     running_nodes = {0, 1, 2, 3, 8, 9, 10}
-    assert poll_until(lambda: len(cluster.get_log_members()) == 5, 120)
+    assert poll_until(lambda: len(cluster.get_log_members()) == 6, 120)
     cluster.put_link(0, 2)
     cluster.kill_nodes(running_nodes, signal.SIGTERM)
     cluster.start_and_wait(running_nodes)

@@ -13,6 +13,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -73,6 +74,7 @@ class Node:
     command: list[str]
     log_path: Path
     shim: Shim
+    token_directory: Path
     process: subprocess.Popen[bytes] | None = None
     is_leaving: bool = False
 
@@ -93,6 +95,7 @@ class Node:
         with self.log_path.open("ab", buffering=0) as log:
             log.write(f"checker: starting the node at {time.time():.3f}\n".encode())
             environment = {**os.environ, **self.shim.environment}
+            environment["RUNTIME_DIRECTORY"] = str(self.token_directory)
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log, env=environment)
 
     def send_signal(self, number: signal.Signals) -> None:
@@ -111,6 +114,9 @@ class Node:
             self.process.kill()
             self.process.wait()
             self.process = None
+
+    def remove_resume_tokens(self) -> None:
+        shutil.rmtree(self.token_directory, ignore_errors=True)
 
     def copy_data(self, destination: Path) -> None:
         self.pause_process()
@@ -141,7 +147,11 @@ class Node:
 
 class Cluster:
     def __init__(
-        self, directory: Path, descriptions: list[dict[str, Any]], founder_count: int
+        self,
+        directory: Path,
+        token_directory: Path,
+        descriptions: list[dict[str, Any]],
+        founder_count: int,
     ) -> None:
         self.directory = directory
         self.network = ProxyNetwork()
@@ -157,6 +167,7 @@ class Cluster:
                 command=self._route_through_proxies(index, commands),
                 log_path=directory.parent / f"node-{index}.log",
                 shim=Shim(directory / f"shim-{index}", shim_library),
+                token_directory=token_directory / str(index),
             )
             for index, description in enumerate(descriptions)
         ]
@@ -280,11 +291,24 @@ def choose_bulk_flags(seed: int) -> list[str]:
 
 
 @contextmanager
+def make_token_directory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="spantree-", dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+@contextmanager
 def run_supervisor(command: list[str], directory: Path) -> Iterator[None]:
     """Runs the `cluster up` in `command`. The `with` block starts once it is ready."""
     with (
         (directory.parent / "cluster-up.log").open("w") as log,
-        subprocess.Popen(command, bufsize=0, stdout=subprocess.PIPE, stderr=log) as process,
+        make_token_directory() as token_directory,
+        subprocess.Popen(
+            command,
+            bufsize=0,
+            stdout=subprocess.PIPE,
+            stderr=log,
+            env={**os.environ, "RUNTIME_DIRECTORY": str(token_directory)},
+        ) as process,
     ):
         assert process.stdout is not None
         try:
@@ -320,13 +344,14 @@ def run_cluster(
     for index in range(node_count, node_count + spare_count):
         port = base_port + PORTS_PER_NODE * index
         descriptions.append(describe_spare_node(descriptions[0], directory / f"node-{index}", port))
-    cluster = Cluster(directory, descriptions, node_count)
-    try:
-        for node in cluster.nodes:
-            node.start_process()
-        if not cluster.wait_until_ready(STARTUP_TIMEOUT_S):
-            raise ChildProcessError(f"the nodes did not restart within {STARTUP_TIMEOUT_S} s")
-        yield cluster
-    finally:
-        for node in cluster.nodes:
-            node.kill_process()
+    with make_token_directory() as token_directory:
+        cluster = Cluster(directory, token_directory, descriptions, node_count)
+        try:
+            for node in cluster.nodes:
+                node.start_process()
+            if not cluster.wait_until_ready(STARTUP_TIMEOUT_S):
+                raise ChildProcessError(f"the nodes did not restart within {STARTUP_TIMEOUT_S} s")
+            yield cluster
+        finally:
+            for node in cluster.nodes:
+                node.kill_process()

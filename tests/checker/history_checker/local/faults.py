@@ -112,6 +112,7 @@ class FaultInjector:
             node.send_signal(signal.SIGSTOP)
         for node in nodes:
             node.kill_process()
+            node.remove_resume_tokens()
             node.shim.drop_unsynced_writes(self._generator)
 
     def _copy_data(self, node: Node) -> None:
@@ -120,6 +121,8 @@ class FaultInjector:
     def _replace_data(self, node: Node) -> None:
         """Kills `node`, and gives it the last copy of its data, or no data if there is no copy."""
         node.kill_process()
+        if self._generator.random() < 0.5:  # Otherwise the token reveals the rollback.
+            node.remove_resume_tokens()
         old_data = self._cluster.directory / "old-data"
         if old_data.exists():
             node.replace_data(old_data)
