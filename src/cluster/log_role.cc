@@ -91,6 +91,7 @@ class LogRole : public Service {
   }
 
   bool TransferLeadership() { return log_.HandOverLeadership(); }
+  bool HandOverToken() { return log_.HandOverToken(); }
 
  private:
   // A follower needs the addresses of new members even if no leader answers its node's reports.
@@ -139,6 +140,8 @@ void LogRoleStarter::HandleMessage(Address sender, wire::Message message) {
 }
 
 bool LogRoleStarter::TransferLeadership() { return role_ && role_->TransferLeadership(); }
+
+bool LogRoleStarter::HandOverToken() { return role_ && role_->HandOverToken(); }
 
 void LogRoleStarter::StartRole() {
   if (role_ || !FindNode(*context_.map.GetPlacement(), rpc_.runtime().GetAddress().node)) return;

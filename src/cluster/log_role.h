@@ -19,8 +19,9 @@ class LogRoleStarter : public Service {
   ~LogRoleStarter() override;
 
   void HandleMessage(Address sender, wire::Message message) override;
-  // As Node::TransferLeadership.
+  // These two are as in Node.
   bool TransferLeadership();
+  bool HandOverToken();
 
  private:
   void StartRole();

@@ -85,6 +85,8 @@ bool Node::StoreEvidence(uint64_t commit_index) const {
 
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }
 
+bool Node::HandOverToken() const { return log_->HandOverToken(); }
+
 std::optional<QueryResults> Node::TryAnswerQueries(std::span<const Query> queries, ReadPoint point,
                                                    TimePoint now) const {
   return TryAnswerLocally(*published_view_, queries, point, now);

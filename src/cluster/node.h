@@ -31,6 +31,8 @@ class Node {
   // Call it on the log's thread before an exit, until it returns false: this node then has no
   // successor, or does not lead and has redirected the requests that were in transit.
   bool TransferLeadership() const;
+  // Then call this there until it returns false, so that a reboot does not stop the log.
+  bool HandOverToken() const;
   // Call it on the gateway's thread, until it returns false: `commit_index` is then stored, and a
   // removed node has confirmed its removal to the leader.
   bool StoreEvidence(uint64_t commit_index) const;

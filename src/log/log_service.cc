@@ -54,7 +54,7 @@ void LogService::StartReplica(bool erases_log) {
   context_->known_members = GetMembers();
   // A replica that is replaced within a process has found its log invalid, so it must rejoin.
   if (replica_ && context_->options.resume_token_store) {
-    context_->options.resume_token_store->StoreToken(std::nullopt);
+    context_->options.resume_token_store->StoreTokens({});
   }
   replica_.reset();
   disk_ = std::make_unique<LogDisk>(runtime, context_->options, context_->witness.cluster_id());
@@ -170,6 +170,12 @@ bool LogService::HandOverLeadership() {
   replica_->SetStopping();
   replica_->UseRaft(&Raft::TransferToBestSuccessor);
   return replica_->raft().IsHandOverPending();
+}
+
+bool LogService::HandOverToken() {
+  if (!replica_) return false;
+  replica_->StartTokenHandOver();
+  return replica_->raft().IsTokenHandOverPending();
 }
 
 void LogService::SetSubscribers(std::vector<Address> subscribers) {

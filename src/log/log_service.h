@@ -89,6 +89,8 @@ class LogService {
   void TransferLeadership(NodeId successor);
   // On any member whose process is about to exit. Call it until it returns false.
   bool HandOverLeadership();
+  // Then call this until it returns false, and exit. See raft/raft_handover.cc.
+  bool HandOverToken();
   // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
   void SetBulkVersionLimit(Version version);
   void SetPutLimit(PutLimit limit);

@@ -20,18 +20,14 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       corruption_(std::move(stored.corruption)),
       has_records_without_origin_(stored.has_records_without_origin),
       history_guard_(runtime_, context.witness, context.authority),
-      raft_(MakeRaftConfig(), std::move(stored), LoadResumeToken()),
+      raft_(MakeRaftConfig(), std::move(stored), LoadTokens()),
       committed_(raft_.log().snapshot()),
       distributor_(rpc_, context.failure_monitor, raft_, context.options.relay),
       transport_(runtime_, distributor_, std::bind_front(&Replica::HandleRaftMessage, this)),
       read_server_(rpc_, raft_, committed_, distributor_,
                    std::bind_front(&Replica::LoadPayloads, this)) {
   // This also removes a token that has been refused.
-  if (const auto& store = context_.options.resume_token_store) store->StoreToken(stored_token_);
-  if (!raft_.is_rejoining()) {
-    LogInfo(runtime_, "the log matches its resume token, so this member stays active in term {}",
-            raft_.term());
-  }
+  if (const auto& store = context_.options.resume_token_store) store->StoreTokens(stored_tokens_);
   ReportCorruption();
   ApplyCommittedEntries();
   CheckHistory();  // Before the witness admits a message for this log.
@@ -50,20 +46,25 @@ RaftConfig Replica::MakeRaftConfig() {
           std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_),
           std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority),
           std::bind_front(&MemberWatcher::IsProcessAlive, &member_watcher_),
-          std::bind_front(&MemberWatcher::CountSilentTicks, &member_watcher_)};
+          std::bind_front(&MemberWatcher::CountSilentTicks, &member_watcher_),
+          [this](const ResumeToken& token) {
+            return corruption_.empty() && history_guard_.PermitsResumption(token);
+          }};
 }
 
-std::optional<ResumeToken> Replica::LoadResumeToken() const {
+HostTokens Replica::LoadTokens() const {
   const auto& store = context_.options.resume_token_store;
-  if (!store || !corruption_.empty()) return std::nullopt;
-  const std::optional<ResumeToken> token = store->LoadToken();
-  return token && history_guard_.PermitsResumption(*token) ? token : std::nullopt;
+  return store ? store->LoadTokens() : HostTokens();
 }
 
-void Replica::UpdateResumeToken() {
-  const auto& store = context_.options.resume_token_store;
-  const std::optional<ResumeToken> token = raft_.MakeResumeToken();
-  if (store && std::exchange(stored_token_, token) != token) store->StoreToken(token);
+void Replica::UpdateTokens() {
+  HostTokens tokens = raft_.GetHostTokens();
+  if (tokens == stored_tokens_) return;
+  if (const auto& store = context_.options.resume_token_store) store->StoreTokens(tokens);
+  if (const std::optional<NodeId> holder = raft_.FindTokenHolder()) {
+    LogInfo(runtime_, "the log needs this member, so node {} keeps its resume token", *holder);
+  }
+  stored_tokens_ = std::move(tokens);
 }
 
 bool Replica::CheckHistory() {
@@ -370,7 +371,11 @@ void Replica::Flush() {
   if (!CheckHistory()) return;
   if (sequencer_) sequencer_->RecordCommits();
   RaftOutput output = raft_.TakeOutput();
-  UpdateResumeToken();
+  UpdateTokens();
+  if (raft_.IsResumed() && !std::exchange(was_resumed_, true)) {
+    LogInfo(runtime_, "the log matches its resume token, so this member stays active in term {}",
+            raft_.term());
+  }
   for (RaftOutput::Message& message : output.messages) {
     transport_.Send(message.destination, std::move(message.body));
   }
@@ -398,7 +403,7 @@ void Replica::StartWrite() {
     if (is_disk_full_) return;
     if (durable_batch->ChangesEntries()) corruption_.clear();
     raft_.HandleDurableBatch(*durable_batch);
-    UpdateResumeToken();  // A leader counts its own sync toward the commit.
+    UpdateTokens();  // A leader counts its own sync toward the commit.
     raft_.EvictPayloads(context_.options.segment_bytes);
     if (!CheckHistory()) return;
     TrackLeadership();

@@ -42,7 +42,11 @@ class Replica {
   void RepairScrubbedFiles();
 
   const Raft& raft() const { return raft_; }
-  void SetStopping() { raft_.SetStopping(); }
+  void SetStopping() {
+    raft_.SetStopping();
+    ScheduleFlush();
+  }
+  void StartTokenHandOver() { raft_.StartTokenHandOver(); }
   const LogState& committed() const { return committed_; }
   bool IsServingLeader() const;
   LogStatus GetStatus() const;
@@ -53,8 +57,8 @@ class Replica {
 
  private:
   RaftConfig MakeRaftConfig();
-  std::optional<ResumeToken> LoadResumeToken() const;
-  void UpdateResumeToken();
+  HostTokens LoadTokens() const;
+  void UpdateTokens();
   void HandleTick();
   void UpdateMajorityTime();
   void UpdateStorageState();
@@ -85,7 +89,8 @@ class Replica {
   LogValidity validity_ = LogValidity::kValid;
   MemberWatcher member_watcher_{context_.failure_monitor};
   Raft raft_;
-  std::optional<ResumeToken> stored_token_ = raft_.MakeResumeToken();
+  HostTokens stored_tokens_ = raft_.GetHostTokens();
+  bool was_resumed_ = false;
   LogComparison log_comparison_{rpc_, raft_, context_.witness, context_.authority,
                                 has_records_without_origin_};
   LogState committed_;

@@ -109,7 +109,7 @@ void SegmentStore::RecoverHardState() {
   wire::LogTermFile content;
   if (!ParseFile(bytes, content)) return;
   stored_hard_state_ = {content.term(), DecodePosition(content.lost_position()),
-                        content.has_joined()};
+                        content.has_joined(), content.recovery_vote_term()};
   is_format_current_ = ReadFormatVersion(bytes) == kLogFormatVersion;
 }
 

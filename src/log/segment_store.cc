@@ -106,6 +106,7 @@ void SegmentStore::WriteHardState(HardState hard_state) {
   content.set_term(hard_state.term);
   *content.mutable_lost_position() = EncodePosition(hard_state.lost_position);
   content.set_has_joined(hard_state.has_joined);
+  content.set_recovery_vote_term(hard_state.recovery_vote_term);
   ReplaceFile(file_system_, kTermFileName, EncodeFile(content.SerializeAsString()));
   stored_hard_state_ = hard_state;
   is_format_current_ = true;

@@ -3,23 +3,23 @@
 namespace spantree {
 namespace {
 
-// The disk can be ahead of the token, since the process can end between a sync and the update.
+// The disk can be ahead of the token, since the process can end between a sync and the update, and
+// a member stores entries while it waits for a deposited token.
 bool CoversToken(const HardState& hard_state, const RaftLog& log, const ResumeToken& token) {
   // The entries that a snapshot replaces are committed.
   const bool has_position =
       token.position.index < log.GetSnapshotIndex() || log.Contains(token.position);
-  return has_position && hard_state.term >= token.term && hard_state.has_joined &&
-         hard_state.lost_position == LogPosition() &&
+  return has_position && log.durable_index() >= token.position.index &&
+         hard_state.term >= token.term && hard_state.has_joined &&
+         hard_state.recovery_vote_term <= token.term && hard_state.lost_position == LogPosition() &&
          log.GetTimeline(log.GetLastIndex()).id() == token.timeline_id;
 }
 
 }  // namespace
 
-Activation::Activation(NodeId self, const std::optional<ResumeToken>& token,
-                       const HardState& hard_state, const RaftLog& log)
-    : self_(self) {
-  if (!token || !CoversToken(hard_state, log, *token)) return;
-  incarnation_ = token->incarnation;
+void Activation::Resume(const ResumeToken& token, const HardState& hard_state, const RaftLog& log) {
+  if (!CoversToken(hard_state, log, token)) return;
+  incarnation_ = token.incarnation;
   is_resumed_ = true;
   DeactivateIfRetired(log);
 }

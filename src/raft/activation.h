@@ -8,9 +8,7 @@ namespace spantree {
 
 class Activation {
  public:
-  // The member starts as active if its disk, with `hard_state` and `log`, covers `token`.
-  Activation(NodeId self, const std::optional<ResumeToken>& token, const HardState& hard_state,
-             const RaftLog& log);
+  explicit Activation(NodeId self) : self_(self) {}
 
   bool IsActive() const { return incarnation_.has_value(); }
   // Nullopt unless the member is active because of a token.
@@ -20,6 +18,8 @@ class Activation {
   // Nullopt unless the member is active, and the entry that activated it is durable.
   std::optional<ResumeToken> MakeToken(Term durable_term, const RaftLog& log) const;
 
+  // The member becomes active if its disk, with `hard_state` and `log`, covers `token`.
+  void Resume(const ResumeToken& token, const HardState& hard_state, const RaftLog& log);
   void Activate(LogPosition incarnation) {
     incarnation_ = incarnation;
     is_resumed_ = false;

@@ -38,6 +38,7 @@ struct Progress {
   bool is_storage_degraded = false;
   bool is_storage_stalled = false;
   bool is_stopping = false;
+  uint64_t exit_round = 0;  // The first confirmation round since `is_stopping`, or 0.
   int silent_ticks = 0;
 
   LogIndex next_index = 1;

@@ -17,7 +17,7 @@ bool HasProspectiveTerm(const wire::RaftMessage& message) {
 
 }  // namespace
 
-Raft::Raft(RaftConfig config, StoredLog stored, const std::optional<ResumeToken>& token)
+Raft::Raft(RaftConfig config, StoredLog stored, HostTokens tokens)
     : config_(std::move(config)),
       random_(config_.boot_nonce),
       log_(std::move(stored.snapshot), std::move(stored.entries)),
@@ -27,9 +27,10 @@ Raft::Raft(RaftConfig config, StoredLog stored, const std::optional<ResumeToken>
       // The election needs the addresses of the voters, which are in the state committed by then.
       commit_index_(
           std::max(log_.GetSnapshotIndex(), log_.GetMembers(log_.GetLastIndex()).commit_index())),
-      activation_(config_.self, token, hard_state_, log_),
+      token_holder_(config_.boot_nonce, std::move(tokens.deposits)),
       voted_for_(config_.self) {
   SPANTREE_CHECK(config_.boot_nonce != 0, "self={}", config_.self);
+  if (tokens.own_token) RedeemToken(*tokens.own_token);
   // Entries without a term mean that the term file is corrupt, not that the disk is new.
   hard_state_.has_joined |= term() == 0 && log_.GetLastIndex() > 0;
   hard_state_.term = std::max({term(), log_.GetLastHeader().term, hard_state_.lost_position.term});
@@ -39,7 +40,9 @@ Raft::Raft(RaftConfig config, StoredLog stored, const std::optional<ResumeToken>
 
 void Raft::HandleTick() {
   recent_commit_indexes_[++uptime_ticks_ % recent_commit_indexes_.size()] = commit_index_;
-  if (IsLeader()) {
+  if (deposit_) {
+    SendDeposit();
+  } else if (IsLeader()) {
     needs_heartbeat_ = true;
     AdvanceMemberChange();
     CheckQuorum();
@@ -50,6 +53,7 @@ void Raft::HandleTick() {
 }
 
 void Raft::HandleMessage(NodeId sender, wire::RaftMessage message) {
+  if (HandleTokenMessage(sender, message)) return;
   if (message.term() > term() && !HasProspectiveTerm(message)) EnterTerm(message.term());
   if (message.has_vote_request()) {
     HandleVoteRequest(sender, message);

@@ -22,6 +22,7 @@
 #include "raft/raft_log.h"
 #include "raft/recovery_quorum.h"
 #include "raft/round_pacer.h"
+#include "raft/token_holder.h"
 
 namespace spantree {
 
@@ -49,6 +50,8 @@ struct RaftConfig {
   // For how many ticks a node has had no round trip with this one. A leader's heartbeats do not
   // cancel that time, since it may send without receiving.
   std::function<int(NodeId)> count_silent_ticks = [](NodeId) { return 0; };
+  // False if the application has evidence against a token that the disk covers.
+  std::function<bool(const ResumeToken&)> permits_resumption = [](auto&) { return true; };
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -71,8 +74,8 @@ struct RaftOutput {
 
 class Raft {
  public:
-  // `token` is the last result of MakeResumeToken() in the previous boot.
-  Raft(RaftConfig config, StoredLog stored, const std::optional<ResumeToken>& token = std::nullopt);
+  // `tokens` is the last result of GetHostTokens() in the previous boot on this host.
+  Raft(RaftConfig config, StoredLog stored, HostTokens tokens = {});
 
   void HandleTick();
   void HandleMessage(NodeId sender, wire::RaftMessage message);
@@ -85,16 +88,14 @@ class Raft {
   WriteBatch GetWriteBatch() const;
   void HandleDurableBatch(const WriteBatch& batch);
   // If tokens are used, store the result before any output or commit is acted on.
-  std::optional<ResumeToken> MakeResumeToken() const {
-    return activation_.MakeToken(durable_hard_state_.term, log_);
-  }
+  HostTokens GetHostTokens() const;
   // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
   // So does one whose disk does not complete a read or write, once the others have nothing to
   // store.
   void SetStorageStalled(bool is_stalled) { is_storage_stalled_ = is_stalled; }
   // The process is about to exit. No leader transfers its leadership to this member.
-  void SetStopping() { is_stopping_ = true; }
+  void SetStopping();
   // Takes a committed list from another source. An older one than known_members is ignored.
   void UpdateKnownMembers(const wire::LogMembers& members);
   // A majority of the cluster's nodes has stored that the entries through `index` are committed.
@@ -118,6 +119,7 @@ class Raft {
   std::optional<NodeId> leader() const { return leader_; }
   LogIndex commit_index() const { return commit_index_; }
   bool is_rejoining() const { return !activation_.IsActive(); }
+  bool IsResumed() const { return activation_.GetResumedIncarnation().has_value(); }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
   const FailedPreVote& failed_pre_vote() const { return failed_pre_vote_; }
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
@@ -136,6 +138,13 @@ class Raft {
   // True while an exit could leave requests with an unknown outcome, and waiting avoids that: this
   // member is about to lead, leads and has a possible successor, or must still redirect requests.
   bool IsHandOverPending() const;
+  // The last step before the exit, after SetStopping. The member may then fall silent.
+  void StartTokenHandOver() { may_deposit_token_ = true; }
+  // True until the leader has permitted the exit or holds this member's token.
+  bool IsTokenHandOverPending() const;
+  std::optional<NodeId> FindTokenHolder() const {
+    return deposit_ ? std::optional(deposit_->holder) : std::nullopt;
+  }
 
   // On the leader only.
 
@@ -179,6 +188,13 @@ class Raft {
     bool is_sent = false;
   };
 
+  // After it, this member sends nothing else: its token covers no further vote or acknowledgement.
+  struct Deposit {
+    NodeId holder = 0;
+    uint64_t end_tick = 0;  // Until then `message` is repeated.
+    wire::TokenDeposit message;
+  };
+
   // raft.cc
   size_t GetQuorumSize() const { return GetMembers().voters_size() / 2 + 1; }
   wire::RaftMessage& AddMessage(NodeId destination);
@@ -197,6 +213,7 @@ class Raft {
   void StartPreVote();
   void StartElection(bool is_recovery);
   std::set<NodeId> ListRecoveryElectors() const;
+  void RecordRecoveryVote();
   void RequestVotes();
   void HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message);
   bool IsCandidateUpToDate(const wire::VoteRequest& request) const;
@@ -224,6 +241,14 @@ class Raft {
   void AcceptEntries(wire::AppendRequest& request);
   void RespondToLeader();
   void MeasureLag();
+
+  // raft_handover.cc
+  void AddExitVerdict(NodeId follower, Progress& progress, wire::AppendRequest& request);
+  void HandleExitVerdict(NodeId leader, const wire::AppendRequest& request);
+  void SendDeposit();
+  // Sees every message. Returns true if nothing else is to handle it.
+  bool HandleTokenMessage(NodeId sender, const wire::RaftMessage& message);
+  void RedeemToken(const ResumeToken& token);
 
   // raft_leader.cc
   void BecomeLeader();
@@ -265,7 +290,10 @@ class Raft {
   RaftRole role_ = RaftRole::kFollower;
   std::optional<NodeId> leader_;
   LogIndex commit_index_;
-  Activation activation_;
+  Activation activation_{config_.self};
+  TokenHolder token_holder_;
+  std::optional<Deposit> deposit_;
+  bool may_deposit_token_ = false;
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;
   bool is_stopping_ = false;
@@ -297,6 +325,7 @@ class Raft {
     int lagging_ticks = 0;
     LogPosition rejoin_position;
     bool needs_response = false;
+    bool is_exit_permitted = false;
     uint64_t rejected_sequence = 0;
     LogPosition conflict_hint;
   } follower_;

@@ -93,9 +93,9 @@ void Raft::StartElection(bool is_recovery) {
   std::map<NodeId, uint64_t> nonces;
   if (is_recovery) {
     for (const auto& [voter, vote] : votes_) nonces[voter] = vote.boot_nonce;
-    activation_.Deactivate();
   }
   EnterTerm(term() + 1);
+  if (is_recovery) RecordRecoveryVote();
   role_ = RaftRole::kCandidate;
   voted_for_ = config_.self;
   hard_state_.has_joined = true;  // The pre-vote has shown that this log is complete.
@@ -118,6 +118,13 @@ std::set<NodeId> Raft::ListRecoveryElectors() const {
     electors.insert(previous_voters.begin(), previous_voters.end());
   }
   return electors;
+}
+
+// A recovery election ends the earlier candidacies of its own voters only. Any other candidate may
+// hold a forgotten vote, and only the winner's first entry makes this member refuse it.
+void Raft::RecordRecoveryVote() {
+  activation_.Deactivate();
+  hard_state_.recovery_vote_term = term();
 }
 
 void Raft::RequestVotes() {
@@ -167,9 +174,7 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
     if (!voted_for_) ResetElectionTimer();
     voted_for_ = candidate;
     hard_state_.has_joined |= position.index == 0;
-    // A recovery election ends the earlier candidacies of its own voters only. Any other candidate
-    // may hold a forgotten vote, and only the winner's first entry makes this member refuse it.
-    if (is_recovery) activation_.Deactivate();
+    if (is_recovery) RecordRecoveryVote();
     unsent_vote_ = MakeVoteResponse(false, true, position, message.boot_nonce());
     SendDurableVote();
   } else {

@@ -32,6 +32,7 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
       IsVoter(GetMembers(), config_.self)) {
     StartElection(/*is_recovery=*/false);
   }
+  HandleExitVerdict(leader, request);
 }
 
 void Raft::AcceptSnapshot(wire::AppendRequest& request) {

@@ -147,6 +147,8 @@ void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
   progress.is_active |= IsActiveSender(follower, message);
   // A new entry would make this leader refuse its successor.
   if (progress.is_active || progress.rejoin_index != 0 || IsTransferringLeadership()) return;
+  // The entry could not be committed, and would retire a token that the follower has deposited.
+  if (GetActiveMembers().size() < GetQuorumSize()) return;
 
   wire::LogCommand command;
   command.mutable_rejoin()->set_node(follower);
@@ -294,6 +296,7 @@ wire::AppendRequest& Raft::AddAppendRequest(NodeId follower, Progress& progress)
     request.set_admitted_nonce(progress.boot_nonce);
     request.set_rejoin_index(progress.rejoin_index);
   }
+  if (progress.is_stopping) AddExitVerdict(follower, progress, request);
   return request;
 }
 

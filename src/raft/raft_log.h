@@ -26,6 +26,8 @@ struct HardState {
   // This disk has voted in the first election, or has held every committed entry at some time.
   // Otherwise it may have replaced one with entries that it still lacks.
   bool has_joined = false;
+  // Of this disk's last vote in a recovery election. That vote voids every earlier resume token.
+  Term recovery_vote_term = 0;
 
   friend bool operator==(const HardState&, const HardState&) = default;
 };

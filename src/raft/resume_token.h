@@ -3,6 +3,8 @@
 // that starts with a disk which covers the token has forgotten nothing, so it stays active.
 #pragma once
 
+#include <map>
+
 #include "raft/entry.h"
 
 namespace spantree {
@@ -17,15 +19,39 @@ struct ResumeToken {
   friend bool operator==(const ResumeToken&, const ResumeToken&) = default;
 };
 
-// Holds at most one token of one node. Its content must never return to an earlier value, and must
-// not outlive the operating system's boot unless it is durable. Used on the log's thread.
+// The tokens that are on one host. No token is in two places at a time.
+struct HostTokens {
+  static constexpr size_t kMaxDepositCount = 8;
+
+  std::optional<ResumeToken> own_token;
+  std::map<NodeId, ResumeToken> deposits;  // By owner; see raft/token_holder.h.
+
+  friend bool operator==(const HostTokens&, const HostTokens&) = default;
+};
+
+// Its content must never return to an earlier value, and must not outlive the operating system's
+// boot. Used on the log's thread.
 class ResumeTokenStore {
  public:
   virtual ~ResumeTokenStore() = default;
 
-  virtual std::optional<ResumeToken> LoadToken() = 0;
-  // Nullopt removes the token. Throws IoError.
-  virtual void StoreToken(const std::optional<ResumeToken>& token) = 0;
+  virtual HostTokens LoadTokens() = 0;
+  // Replaces all tokens atomically. Throws IoError.
+  virtual void StoreTokens(const HostTokens& tokens) = 0;
 };
+
+inline wire::EncodedResumeToken EncodeResumeToken(const ResumeToken& token) {
+  wire::EncodedResumeToken encoded;
+  *encoded.mutable_incarnation() = EncodePosition(token.incarnation);
+  encoded.set_term(token.term);
+  *encoded.mutable_position() = EncodePosition(token.position);
+  encoded.set_timeline_id(token.timeline_id);
+  return encoded;
+}
+
+inline ResumeToken DecodeResumeToken(const wire::EncodedResumeToken& encoded) {
+  return {DecodePosition(encoded.incarnation()), encoded.term(), DecodePosition(encoded.position()),
+          encoded.timeline_id()};
+}
 
 }  // namespace spantree

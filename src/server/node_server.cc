@@ -224,8 +224,12 @@ void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }
 
 bool NodeServer::HandOverLog() {
   const auto transfer_leadership = [this] { return node_.TransferLeadership(); };
-  return PollWhilePending(runtime_, ServiceKind::kLog, kHandOverTimeout, transfer_leadership) ==
-         PollResult::kCompleted;
+  const PollResult result =
+      PollWhilePending(runtime_, ServiceKind::kLog, kHandOverTimeout, transfer_leadership);
+  if (result == PollResult::kTimedOut) return false;
+  PollWhilePending(runtime_, ServiceKind::kLog, kExitStepTimeout,
+                   [this] { return node_.HandOverToken(); });
+  return result == PollResult::kCompleted;
 }
 
 void NodeServer::StoreEvidence() {

@@ -13,10 +13,21 @@
 namespace spantree {
 namespace {
 
-// The content of the file. A removed token is all zeros.
+constexpr uint64_t kOwnTokenKey = UINT64_MAX;
+
+// The content of the file. It fits into one page, so a kill cannot interrupt its write.
 struct TokenRecord {
-  ResumeToken token;
-  uint64_t checksum = 0;  // Of `token`, with the hash of the kernel's boot id as the seed.
+  struct Item {
+    uint64_t owner = 0;  // A NodeId, or kOwnTokenKey.
+    ResumeToken token;
+  };
+  struct Content {
+    uint64_t item_count = 0;
+    std::array<Item, 1 + HostTokens::kMaxDepositCount> items{};
+  };
+
+  Content content;
+  uint64_t checksum = 0;  // Of `content`, with the hash of the kernel's boot id as the seed.
 };
 
 [[noreturn]] void ThrowSystemError(std::string_view operation, const std::filesystem::path& path) {
@@ -66,20 +77,30 @@ ResumeTokenFile::ResumeTokenFile(const std::filesystem::path& directory, uint64_
       file_(OpenTokenFile(path_)),
       boot_id_hash_(ComputeChecksum(ReadTextFile("/proc/sys/kernel/random/boot_id"))) {}
 
-std::optional<ResumeToken> ResumeTokenFile::LoadToken() {
+HostTokens ResumeTokenFile::LoadTokens() {
   TokenRecord record;
   if (pread(file_.get(), &record, sizeof(record), 0) != sizeof(record)) {
     ThrowSystemError("read", path_);
   }
-  if (record.checksum != ComputeChecksum(GetStructBytes(record.token), boot_id_hash_)) {
-    return std::nullopt;
+  if (record.checksum != ComputeChecksum(GetStructBytes(record.content), boot_id_hash_)) return {};
+  HostTokens tokens;
+  for (size_t index = 0; index < record.content.item_count; ++index) {
+    const auto& [owner, token] = record.content.items.at(index);
+    if (owner == kOwnTokenKey) {
+      tokens.own_token = token;
+    } else {
+      tokens.deposits[owner] = token;
+    }
   }
-  return record.token;
+  return tokens;
 }
 
-void ResumeTokenFile::StoreToken(const std::optional<ResumeToken>& token) {
+void ResumeTokenFile::StoreTokens(const HostTokens& tokens) {
   TokenRecord record;
-  if (token) record = {*token, ComputeChecksum(GetStructBytes(*token), boot_id_hash_)};
+  auto& [item_count, items] = record.content;
+  if (tokens.own_token) items.at(item_count++) = {kOwnTokenKey, *tokens.own_token};
+  for (const auto& [owner, token] : tokens.deposits) items.at(item_count++) = {owner, token};
+  record.checksum = ComputeChecksum(GetStructBytes(record.content), boot_id_hash_);
   if (pwrite(file_.get(), &record, sizeof(record), 0) != sizeof(record)) {
     ThrowSystemError("write", path_);
   }

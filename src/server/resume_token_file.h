@@ -1,5 +1,5 @@
-// Keeps a node's resume token in a memory file system, which outlives the process but is part of no
-// disk image or backup.
+// Keeps a node's resume tokens in a memory file system, which outlives the process but is part of
+// no disk image or backup.
 #pragma once
 
 #include <filesystem>
@@ -19,8 +19,8 @@ class ResumeTokenFile : public ResumeTokenStore {
   ResumeTokenFile(const std::filesystem::path& directory, uint64_t cluster_id,
                   std::string_view peer_address);
 
-  std::optional<ResumeToken> LoadToken() override;
-  void StoreToken(const std::optional<ResumeToken>& token) override;
+  HostTokens LoadTokens() override;
+  void StoreTokens(const HostTokens& tokens) override;
 
  private:
   const std::filesystem::path path_;

@@ -114,7 +114,7 @@ TEST(PartialRecoveryTest, VoterIsInactiveUntilItStoresTheFirstEntryOfTheWinner) 
   for (const NodeId node : {kB, kC, kD}) group.Restart(node);
   ASSERT_TRUE(group.Elect(kB, {kB, kC, kD, kE}));
   EXPECT_TRUE(group.GetRaft(kE).is_rejoining());
-  EXPECT_EQ(group.GetRaft(kE).MakeResumeToken(), std::nullopt);
+  EXPECT_EQ(group.GetRaft(kE).GetHostTokens().own_token, std::nullopt);
   group.RunTicks({kB, kC, kD, kE}, 2);
   EXPECT_FALSE(group.GetRaft(kE).is_rejoining());
 }

@@ -45,17 +45,20 @@ std::vector<std::string> RaftGroup::GetCommittedPayloads() const {
   return payloads;
 }
 
-void RaftGroup::Restart(NodeId node, const std::optional<ResumeToken>& token) {
+void RaftGroup::Restart(NodeId node, HostTokens tokens) {
   Member& member = members_[node];
   const RaftConfig config{node, known_members_, MixBits(++boot_count_),
                           [](auto&&...) { return true; }};
-  member = {std::make_unique<Raft>(config, member.disk, token), member.disk};
+  member = {std::make_unique<Raft>(config, member.disk, std::move(tokens)), member.disk};
   member.raft->SetWitnessedIndex(UINT64_MAX);
-  // A resumed member may lag, like a paused one.
-  if (member.raft->is_rejoining()) {
-    member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
-    member.boot_commit_index = committed_.size();
-  }
+  member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
+  member.boot_commit_index = committed_.size();
+  FinishStep(node);
+}
+
+void RaftGroup::SetStopping(NodeId node) {
+  GetRaft(node).SetStopping();
+  GetRaft(node).StartTokenHandOver();
   FinishStep(node);
 }
 
@@ -154,7 +157,8 @@ void RaftGroup::FinishStep(NodeId node) {
     if (!batch.IsEmpty()) member.write = std::move(batch);
   }
   CheckCommittedEntries(member);
-  if (!member.raft->is_rejoining()) CheckActiveMember(member);
+  // A resumed member may lag, like a paused one.
+  if (!member.raft->is_rejoining() && !member.raft->IsResumed()) CheckActiveMember(member);
   if (member.raft->IsLeader()) CheckLeader(node);
 }
 

@@ -37,10 +37,11 @@ class RaftGroup {
   // Single steps.
 
   // Starts a new boot from GetDisk(node). An unfinished write is lost.
-  // Without a `token` it is a power loss.
-  void Restart(NodeId node, const std::optional<ResumeToken>& token = std::nullopt);
-  // The same for a killed process, which keeps its token.
-  void RestartProcess(NodeId node) { Restart(node, GetRaft(node).MakeResumeToken()); }
+  // Without `tokens` it is a power loss.
+  void Restart(NodeId node, HostTokens tokens = {});
+  // The same for a killed process, which keeps its tokens.
+  void RestartProcess(NodeId node) { Restart(node, GetRaft(node).GetHostTokens()); }
+  void SetStopping(NodeId node);
   void Tick(NodeId node);
   void Deliver(Packet packet);
   // Completes the write in progress, if any, and starts the next.

@@ -50,6 +50,7 @@ class RaftSimulation {
       group_.Propose(node, std::to_string(++proposal_count_));
       group_.StartRead(node);
     }
+    if (group_.GetRaft(node).FindTokenHolder() && random_.DrawBool(0.1)) RestartNode(node);
     if (changes_members_) RunMembershipStep(node);
     if (!group_.packets().empty()) TransmitPacket(TakeRandomPacket(group_.packets()));
     if (!delayed_packets_.empty() && random_.DrawBool(0.02)) {
@@ -126,14 +127,20 @@ class RaftSimulation {
   }
 
   void RestartNode(NodeId node) {
-    is_unattended_&& random_.DrawBool() ? group_.RestartProcess(node) : group_.Restart(node);
+    // A stopping member runs until its next restart, and may deposit its token meanwhile.
+    if (is_unattended_ && random_.DrawBool(0.3) && stopping_nodes_.insert(node).second) {
+      return group_.SetStopping(node);
+    }
+    stopping_nodes_.erase(node);
+    const bool keeps_tokens = is_unattended_ && random_.DrawBool();
+    keeps_tokens ? group_.RestartProcess(node) : group_.Restart(node);
   }
 
   // The node may move to another host, and leave its token with the old disk.
   void SaveOldDisk(NodeId node) {
     old_disks_[node] = group_.GetDisk(node);
     unredeemed_tokens_.erase(node);
-    const std::optional<ResumeToken> token = group_.GetRaft(node).MakeResumeToken();
+    const std::optional<ResumeToken> token = group_.GetRaft(node).GetHostTokens().own_token;
     if (!is_unattended_ || !token || random_.DrawBool()) return;
     unredeemed_tokens_[node] = *token;
     group_.Restart(node);
@@ -163,8 +170,8 @@ class RaftSimulation {
   bool HasRejoined(NodeId node) {
     const Raft& raft = group_.GetRaft(node);
     if (!is_unattended_) return !raft.is_rejoining();
-    const std::optional<ResumeToken> token = raft.MakeResumeToken();
-    return token && token->incarnation > old_incarnations_[node];
+    const std::optional<ResumeToken> token = raft.GetHostTokens().own_token;
+    return token && !raft.IsResumed() && token->incarnation > old_incarnations_[node];
   }
 
   // Any member may lose its disk, while those that have and have not rejoined are within the limit
@@ -178,14 +185,15 @@ class RaftSimulation {
     if (const auto unredeemed = unredeemed_tokens_.extract(node)) {
       token = unredeemed.mapped();
     } else if (is_unattended_ && random_.DrawBool()) {
-      token = group_.GetRaft(node).MakeResumeToken();
+      token = group_.GetRaft(node).GetHostTokens().own_token;
     }
     if (token) old_incarnations_[node] = std::max(old_incarnations_[node], token->incarnation);
-    group_.Restart(node, token);
+    group_.Restart(node, {token});
   }
 
   void CheckProgress() {
     const std::set<NodeId> all(group_.members().begin(), group_.members().end());
+    for (const NodeId node : stopping_nodes_) group_.RestartProcess(node);
     group_.RunTicks(all, 200);
     const auto leader =
         std::ranges::find_if(all, [this](NodeId node) { return group_.GetRaft(node).IsLeader(); });
@@ -215,6 +223,7 @@ class RaftSimulation {
   std::vector<RaftGroup::Packet> delayed_packets_;
   std::set<std::pair<NodeId, NodeId>> blocked_;
   std::set<NodeId> damaged_;
+  std::set<NodeId> stopping_nodes_;
   std::optional<NodeId> paused_leader_;
   uint64_t proposal_count_ = 0;
 };

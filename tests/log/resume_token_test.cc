@@ -9,12 +9,12 @@ using testing::ElementsAre;
 // The disk and the token that a node leaves on a host.
 struct FormerHost {
   StoredLog disk;
-  std::optional<ResumeToken> token;
+  HostTokens tokens;
 };
 
 // B leaves its host, is admitted on another one, and then commits an entry that C lacks.
 FormerHost CommitOnAnotherHost(RaftGroup& group) {
-  const FormerHost host{group.GetDisk(kB), group.GetRaft(kB).MakeResumeToken()};
+  const FormerHost host{group.GetDisk(kB), group.GetRaft(kB).GetHostTokens()};
   group.Restart(kB);
   group.RunTicks({kA, kB, kC}, 3);
   group.Propose(kA, "acknowledged");
@@ -25,7 +25,7 @@ FormerHost CommitOnAnotherHost(RaftGroup& group) {
 
 void ReturnToHost(RaftGroup& group, const FormerHost& host) {
   group.GetDisk(kB) = host.disk;
-  group.Restart(kB, host.token);
+  group.Restart(kB, host.tokens);
   EXPECT_FALSE(group.GetRaft(kB).is_rejoining());
 }
 
@@ -75,11 +75,11 @@ TEST(ResumeTokenTest, DiskThatLacksTheTermOfAVoteMustRejoin) {
 
 TEST(ResumeTokenTest, DiskThatIsAheadOfTheTokenResumes) {
   RaftGroup group = StartGroup(3);
-  const std::optional<ResumeToken> token = group.GetRaft(kB).MakeResumeToken();
+  const HostTokens tokens = group.GetRaft(kB).GetHostTokens();
   group.Propose(kA, "synced before the token was updated");
   group.Settle({kA, kB});
 
-  group.Restart(kB, token);
+  group.Restart(kB, tokens);
   EXPECT_FALSE(group.GetRaft(kB).is_rejoining());
 }
 
@@ -106,7 +106,7 @@ TEST(ResumeTokenTest, RetiredIncarnationIsAdmittedLikeAnyRestartedMember) {
 
 TEST(ResumeTokenTest, RecoveryElectionRetiresEveryEarlierIncarnation) {
   RaftGroup group = StartGroup(3);
-  const FormerHost host{group.GetDisk(kB), group.GetRaft(kB).MakeResumeToken()};
+  const FormerHost host{group.GetDisk(kB), group.GetRaft(kB).GetHostTokens()};
   for (const NodeId node : group.members()) group.Restart(node);
   ASSERT_TRUE(group.Elect(kA, {kA, kB, kC}));
   group.RunTicks({kA, kB, kC}, 3);

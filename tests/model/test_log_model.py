@@ -20,6 +20,7 @@ FOUR_OF_FIVE = f"{SAME_LIST} NODE_COUNT=5 FOUNDER_COUNT=5 MAX_SILENT_ELECTORS=1 
 DELAYED_FOUR_OF_FIVE = f"{FOUR_OF_FIVE} MAX_DISK_FAULTS=1 MAX_CANDIDACIES=1"
 SIX_OF_SEVEN = f"{SAME_LIST} NODE_COUNT=7 FOUNDER_COUNT=7 MAX_SILENT_ELECTORS=1 MAX_LOST_DISKS=2"
 ONE_TOKEN = f"{SAME_LIST} NODE_COUNT=3 HAS_INTACT_RESTARTS=1 MAX_WRITES=1 MAX_TOKEN_COPIES=1"
+DEPOSITED_TOKEN = f"{ONE_TOKEN} HAS_TOKEN_HANDOVER=1"
 
 
 def find_violation(configuration):
@@ -57,6 +58,7 @@ def test_forgotten_vote_elects_two_leaders_in_a_term_without_rejoining():
 
 
 SAFE_CONFIGURATIONS = {
+    "deposited_token": DEPOSITED_TOKEN,
     "two_replacements": f"{LATE_FAULTS} MINIMIZES_RECORDS=1",  # Includes FORMER_MEMBERS.
     "faults_during_a_replacement": "MAX_LISTS=2 MINIMIZES_RECORDS=1",
     "early_census": f"{ONE_REPLACEMENT} {LATE_FAULTS} HAS_EARLY_CENSUS=1",
@@ -115,6 +117,8 @@ CONFIGURATIONS_BY_RULE = {
     "LIST_PROOF_HAS_MARGIN": SAFE_CONFIGURATIONS["voters_prove_their_list"],
     "TOKEN_HAS_POSITION": ONE_TOKEN,
     "CHECKS_INCARNATION": ONE_TOKEN,
+    "TICKET_IS_SINGLE_USE": DEPOSITED_TOKEN,
+    "GRANT_NAMES_BOOT": DEPOSITED_TOKEN,
     "RECOVERY_VOTE_DEACTIVATES": f"{ONE_TOKEN} MAX_ELECTIONS=1",
     # A clause of the fault model.
     "EXCLUDES_IMAGE_OF_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
@@ -152,8 +156,9 @@ def test_partial_recovery_election_with_a_lost_disk_is_reachable():
     assert result.violated_assertion == "recovery_is_unreachable"
 
 
-def test_election_that_needs_a_resumed_member_is_reachable():
-    result = find_violation(f"{ONE_TOKEN} REPORTS_RESUMED_VOTE=1")
+@pytest.mark.parametrize("configuration", [ONE_TOKEN, DEPOSITED_TOKEN], ids=["local", "deposited"])
+def test_election_that_needs_a_resumed_member_is_reachable(configuration):
+    result = find_violation(f"{configuration} REPORTS_RESUMED_VOTE=1")
     assert result.violated_assertion == "resumed_vote_is_unreachable"
 
 

@@ -1,7 +1,5 @@
 """Each test shows a known issue of the README. A fix removes its mark and its line there."""
 
-import signal
-
 import networkx
 import pandas
 import pytest
@@ -15,22 +13,6 @@ def single_node(make_cluster):
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])
     return cluster
-
-
-@mark_known_issue("the rebooted member's disk could be an old image")
-def test_writes_continue_if_a_member_reboots_while_another_is_down(make_cluster):
-    cluster = make_cluster(3, uses_proxy=False)
-    cluster.start_and_wait(cluster.members)
-    cluster.wait_until_settled()
-    cluster.kill_nodes([0])
-    cluster.put_link(2, 1)
-    cluster.cut_power([1], signal.SIGTERM)
-    cluster.start_nodes([1])
-    update = make_put(2, 2, 3, 1)
-    is_acknowledged = poll_until(lambda: cluster.send_updates(2, update)[0] == 200, 10)
-    cluster.start_and_wait(cluster.members)
-    assert cluster.fetch_json(0, "/v1/tree/links/1")["in_tree"]
-    check_promise(is_acknowledged, "no write was acknowledged by two of three members")
 
 
 def mark_as_limit(*values):

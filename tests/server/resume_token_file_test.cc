@@ -15,6 +15,7 @@ using testing::ThrowsMessage;
 
 constexpr ResumeToken kToken{
     .incarnation = {1, 2}, .term = 3, .position = {3, 9}, .timeline_id = 7};
+const HostTokens kTokens{kToken, {{0, ResumeToken{.term = 4}}, {5, kToken}}};
 
 class ResumeTokenFileTest : public testing::Test {
  protected:
@@ -27,20 +28,20 @@ class ResumeTokenFileTest : public testing::Test {
   const std::filesystem::path directory = fmt::format("/dev/shm/spantree-test-{}", getpid());
 };
 
-TEST_F(ResumeTokenFileTest, KeepsTheLastTokenOfOneNode) {
-  EXPECT_EQ(OpenFile().LoadToken(), std::nullopt);
-  OpenFile().StoreToken(kToken);
-  EXPECT_EQ(OpenFile().LoadToken(), kToken);
-  EXPECT_EQ(OpenFile(2, "a:1").LoadToken(), std::nullopt);
-  EXPECT_EQ(OpenFile(1, "a:2").LoadToken(), std::nullopt);
-  OpenFile().StoreToken(std::nullopt);
-  EXPECT_EQ(OpenFile().LoadToken(), std::nullopt);
+TEST_F(ResumeTokenFileTest, KeepsTheLastTokensOfOneNode) {
+  EXPECT_EQ(OpenFile().LoadTokens(), HostTokens());
+  OpenFile().StoreTokens(kTokens);
+  EXPECT_EQ(OpenFile().LoadTokens(), kTokens);
+  EXPECT_EQ(OpenFile(2, "a:1").LoadTokens(), HostTokens());
+  EXPECT_EQ(OpenFile(1, "a:2").LoadTokens(), HostTokens());
+  OpenFile().StoreTokens({});
+  EXPECT_EQ(OpenFile().LoadTokens(), HostTokens());
 }
 
 TEST_F(ResumeTokenFileTest, IgnoresADamagedToken) {
-  OpenFile().StoreToken(kToken);
+  OpenFile().StoreTokens(kTokens);
   std::fstream(std::filesystem::directory_iterator(directory)->path()).put('x');
-  EXPECT_EQ(OpenFile().LoadToken(), std::nullopt);
+  EXPECT_EQ(OpenFile().LoadTokens(), HostTokens());
 }
 
 TEST_F(ResumeTokenFileTest, HasOneUserAtATime) {

@@ -21,6 +21,7 @@ void FaultInjector::MonitorMachine(NodeId node) {
 void FaultInjector::Start() {
   const std::initializer_list<FaultKind> all_kinds = {
       {"crash", &FaultInjector::CrashNode},
+      {"planned_reboot", &FaultInjector::RebootWhileAnotherIsDown},
       {"long_outage", &FaultInjector::StopUntilReplaced},
       {"pause", &FaultInjector::PauseNode},
       {"power_loss", &FaultInjector::CutPower},

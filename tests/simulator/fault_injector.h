@@ -34,6 +34,7 @@ class FaultInjector {
 
   // process_faults.cc
   bool CrashNode(NodeId node);
+  bool RebootWhileAnotherIsDown(NodeId node);
   bool StopUntilReplaced(NodeId node);
   bool ChangeLeadersDuringOutage(NodeId node);
   bool PauseNode(NodeId node);

@@ -10,6 +10,19 @@ bool FaultInjector::CrashNode(NodeId node) {
   return true;
 }
 
+// If the log then needs `node`, it deposits its resume token.
+bool FaultInjector::RebootWhileAnotherIsDown(NodeId node) {
+  if (const NodeId other_node = monitor_.DrawTarget(); other_node != node) CutPower(other_node);
+  Machine& machine = cluster_.GetMachine(node);
+  const Task end_process = [this, node, &machine, incarnation = machine.incarnation()] {
+    if (machine.incarnation() != incarnation) return;
+    random_.DrawBool(0.7) ? CutPower(node) : CrashNode(node);
+  };
+  cluster_.StopNode(node, end_process);
+  ScheduleStep(DrawFaultDuration(), end_process);
+  return true;
+}
+
 bool FaultInjector::StopUntilReplaced(NodeId node) {
   Machine& machine = cluster_.GetMachine(node);
   machine.CutPower();

@@ -7,6 +7,7 @@ namespace spantree::sim {
 namespace {
 
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
+constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kCallPollInterval = std::chrono::milliseconds(500);
 // The Api promises "a few seconds", and a node's clock may run at half speed.
 constexpr Duration kCallTimeout = std::chrono::seconds(20);
@@ -80,6 +81,26 @@ void SimulatedCluster::StopRemovedNodes() {
   }
 }
 
+void SimulatedCluster::StopNode(NodeId node, Task on_exit) {
+  PollExit(node, GetMachine(node).incarnation(), world_.GetTime() + 2 * kExitTimeout,
+           std::move(on_exit));
+}
+
+void SimulatedCluster::PollExit(NodeId node, uint64_t incarnation, Duration deadline,
+                                Task on_exit) {
+  Machine& machine = GetMachine(node);
+  if (!machine.IsUp() || machine.incarnation() != incarnation) return;
+  if (world_.GetTime() >= deadline) return on_exit();
+  const auto is_pending = std::make_shared<bool>(true);
+  machine.Execute([this, node, is_pending] {
+    *is_pending =
+        nodes_[node] && (nodes_[node]->TransferLeadership() || nodes_[node]->HandOverToken());
+  });
+  world_.Schedule(kExitPollInterval, [=, this] {
+    PollExit(node, incarnation, *is_pending ? deadline : Duration(), on_exit);
+  });
+}
+
 void SimulatedCluster::StartAllNodes() {
   for (NodeId node = 0; node < GetNodeCount(); ++node) GetMachine(node).Start();
 }
@@ -94,7 +115,8 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
   const auto [node_id, kind] = runtime.GetAddress();
   const NodeId node = world_.network().GetMachineIndex(node_id);
   const NodeId last_seed = std::min<NodeId>(GetNodeCount(), kMaxSeedCount) - 1;
-  const wire::JoinRequest identity = CreateIdentity(node, {}, last_seed);
+  wire::JoinRequest identity = CreateIdentity(node, {}, last_seed);
+  identity.mutable_node()->set_zone(GetZoneName(config_, node));
   if (kind == *kServiceKinds.begin()) {
     GetPlacement();  // The previous boot may have had the only copy of the newest map.
     nodes_[node].reset();

@@ -8,18 +8,18 @@
 namespace spantree::sim {
 
 // The key is the machine's count of power losses.
-using TokensByBoot = std::map<uint64_t, std::optional<ResumeToken>>;
+using TokensByBoot = std::map<uint64_t, HostTokens>;
 
 class SimulatedTokenStore : public ResumeTokenStore {
  public:
   SimulatedTokenStore(TokensByBoot& tokens, uint64_t power_loss_count)
-      : token_(tokens[power_loss_count]) {}
+      : tokens_(tokens[power_loss_count]) {}
 
-  std::optional<ResumeToken> LoadToken() override { return token_; }
-  void StoreToken(const std::optional<ResumeToken>& token) override { token_ = token; }
+  HostTokens LoadTokens() override { return tokens_; }
+  void StoreTokens(const HostTokens& tokens) override { tokens_ = tokens; }
 
  private:
-  std::optional<ResumeToken>& token_;
+  HostTokens& tokens_;
 };
 
 }  // namespace spantree::sim

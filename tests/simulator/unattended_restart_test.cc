@@ -80,6 +80,13 @@ class RestartWithMemberDownTest : public testing::Test {
     return AcceptsWrite(scenario, 3);
   }
 
+  void StopCleanly(NodeId node, bool reboots) {
+    Machine& machine = scenario.GetMachine(node);
+    scenario.cluster().StopNode(node, [&] { reboots ? machine.CutPower() : machine.Crash(); });
+    scenario.WaitUntil("the node has exited", [&] { return !machine.IsUp(); }, 2s);
+    scenario.world().RunFor(2s);
+  }
+
   static ClusterConfig MakeConfig() {
     ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 3));
     config.keeps_resume_tokens = true;
@@ -94,6 +101,32 @@ TEST_F(RestartWithMemberDownTest, KilledProcessesResume) {
     scenario.GetMachine(node).Crash();
     EXPECT_TRUE(AcceptsWriteAfterStart(node)) << "node=" << node;
   }
+  scenario.CheckAllLinks();
+}
+
+TEST_F(RestartWithMemberDownTest, LeadersAndFollowersResumeAfterPlannedReboots) {
+  for (const NodeId node : {0, 1, 1, 0, 0}) {
+    StopCleanly(node, /*reboots=*/true);
+    EXPECT_TRUE(AcceptsWriteAfterStart(node)) << "node=" << node;
+  }
+  scenario.CheckAllLinks();
+}
+
+TEST_F(RestartWithMemberDownTest, DepositOutlivesTheProcessOfItsHolder) {
+  StopCleanly(0, /*reboots=*/true);
+  StopCleanly(1, /*reboots=*/false);
+  EXPECT_FALSE(AcceptsWriteAfterStart(0));
+  EXPECT_TRUE(AcceptsWriteAfterStart(1));
+}
+
+TEST_F(RestartWithMemberDownTest, DepositDetectsARollback) {
+  Machine& machine = scenario.GetMachine(1);
+  const DiskImage image = machine.disk().TakeSnapshot();
+  scenario.CommitRandomRequests(5);
+  StopCleanly(1, /*reboots=*/true);
+  machine.disk().Restore(image);
+  EXPECT_FALSE(AcceptsWriteAfterStart(1));
+  EXPECT_TRUE(AcceptsWriteAfterStart(2));
   scenario.CheckAllLinks();
 }
 

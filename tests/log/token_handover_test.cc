@@ -1,0 +1,117 @@
+// Planned reboots, for which a member deposits its resume token, as scripted Raft schedules.
+#include "log/raft_scenario.h"
+
+namespace spantree {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A leads, and C is down.
+class TokenHandoverTest : public testing::Test {
+ protected:
+  // Returns the last delivered packet that satisfies `has_body`.
+  RaftGroup::Packet RunTicksAndCopy(bool (wire::RaftMessage::*has_body)() const) {
+    RaftGroup::Packet copy;
+    for (int tick = 0; tick < 12; ++tick) {
+      for (const NodeId node : {kA, kB}) group.Tick(node);
+      group.Settle({kA, kB}, [&](const RaftGroup::Packet& packet) {
+        if ((packet.body.*has_body)()) copy = packet;
+        return true;
+      });
+    }
+    EXPECT_TRUE((copy.body.*has_body)());
+    return copy;
+  }
+
+  RaftGroup::Packet DepositToken() {
+    group.SetStopping(kB);
+    EXPECT_TRUE(group.GetRaft(kB).IsTokenHandOverPending());
+    const RaftGroup::Packet deposit = RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
+    EXPECT_FALSE(group.GetRaft(kB).IsTokenHandOverPending());
+    EXPECT_EQ(group.GetRaft(kB).GetHostTokens(), HostTokens());
+    return deposit;
+  }
+
+  // B redeems its token and acknowledges an entry. It then reboots with the disk of the deposit.
+  RaftGroup::Packet CommitAndRollBack() {
+    const StoredLog old_disk = group.GetDisk(kB);
+    group.Restart(kB);
+    const RaftGroup::Packet grant = RunTicksAndCopy(&wire::RaftMessage::has_token_grant);
+    CommitPayload("acknowledged");
+    group.GetDisk(kB) = old_disk;
+    group.Restart(kB);
+    return grant;
+  }
+
+  void CommitPayload(const std::string& payload) {
+    group.RunTicks({kA, kB}, 30);
+    ASSERT_TRUE(HasLeader(group, {kA, kB}));
+    group.Propose(*group.GetRaft(kA).leader(), payload);
+    group.Settle({kA, kB});
+    EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre(payload));
+  }
+
+  RaftGroup group = StartGroup(3);
+};
+
+TEST_F(TokenHandoverTest, MemberKeepsItsTokenWhileTheOthersAreAMajority) {
+  group.SetStopping(kB);
+  group.RunTicks({kA, kB, kC}, 3);
+  EXPECT_FALSE(group.GetRaft(kB).IsTokenHandOverPending());
+  EXPECT_TRUE(group.GetRaft(kB).GetHostTokens().own_token);
+  EXPECT_THAT(group.GetRaft(kA).GetHostTokens().deposits, IsEmpty());
+}
+
+TEST_F(TokenHandoverTest, MemberResumesAfterTheLeaderHasSteppedDown) {
+  DepositToken();
+  group.RunTicks({kA}, 30);
+  group.Restart(kB);
+  CommitPayload("after the reboot");
+}
+
+// An admission entry would retire the token, and could never be committed.
+TEST_F(TokenHandoverTest, MemberResumesBeforeTheLeaderStepsDown) {
+  DepositToken();
+  ASSERT_TRUE(group.GetRaft(kA).IsLeader());
+  group.Restart(kB);
+  CommitPayload("after the reboot");
+}
+
+TEST_F(TokenHandoverTest, MemberAcknowledgesNothingAfterItsDeposit) {
+  DepositToken();
+  group.Propose(kA, "not covered by the token");
+  group.RunTicks({kA, kB}, 2);
+  EXPECT_THAT(group.GetCommittedPayloads(), IsEmpty());
+}
+
+TEST_F(TokenHandoverTest, DuplicateOfADepositIsIgnored) {
+  const RaftGroup::Packet deposit = DepositToken();
+  CommitAndRollBack();
+  group.Deliver(deposit);
+  EXPECT_THAT(group.GetRaft(kA).GetHostTokens().deposits, IsEmpty());
+}
+
+TEST_F(TokenHandoverTest, DuplicateOfAGrantResumesNoLaterBoot) {
+  DepositToken();
+  group.Deliver(CommitAndRollBack());
+  EXPECT_TRUE(group.GetRaft(kB).is_rejoining());
+}
+
+TEST_F(TokenHandoverTest, HolderGrantsATokenToOneBoot) {
+  DepositToken();
+  CommitAndRollBack();
+  group.RunTicks({kA, kB}, 30);
+  EXPECT_TRUE(group.GetRaft(kB).is_rejoining());
+}
+
+TEST_F(TokenHandoverTest, RecoveryVoteVoidsAnEarlierToken) {
+  const HostTokens tokens = group.GetRaft(kB).GetHostTokens();
+  for (const NodeId node : group.members()) group.Restart(node);
+  ASSERT_TRUE(group.Elect(kA, {kA, kB, kC}));
+  group.Restart(kB, tokens);
+  EXPECT_TRUE(group.GetRaft(kB).is_rejoining());
+}
+
+}  // namespace
+}  // namespace spantree
