@@ -43,7 +43,9 @@ def test_old_disk_must_lack_an_acknowledged_write(write_time, is_inconclusive):
     assert any("old disk" in reason for reason in report.inconclusive_reasons) == is_inconclusive
 
 
-def test_promises_hold_when_replaced_members_restart_first(tmp_path):
+@pytest.mark.parametrize("cluster_flags", ["", "--log-members 3"])
+def test_promises_hold_when_replaced_members_restart_first(tmp_path, cluster_flags):
+    """Two former members of three are a majority of their list."""
     command = [sys.executable, Path(__file__).parent, "local", "--output", tmp_path / "history"]
     command += "--member-changes --seed 1 --nodes 5 --duration 1 --read-rate 100".split()
-    assert subprocess.run(command).returncode == 0
+    assert subprocess.run([*command, f"--cluster-flags={cluster_flags}"]).returncode == 0

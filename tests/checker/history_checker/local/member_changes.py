@@ -89,6 +89,7 @@ class MemberChangeSchedule:
         try:
             directory = self._cluster.directory / f"snapshot-{len(self._snapshots)}"
             self._snapshots.append(take_snapshot(directory, self._cluster.nodes, self._log_members))
+            self._snapshots[-1].min_log_member_count = self._count_required_members()
             self._stored_ids = dict(self._snapshots[-1].node_ids)
             self._print_step(f"{directory.name} with log members", self._list_members())
             self._change_members()
@@ -115,6 +116,11 @@ class MemberChangeSchedule:
 
     def _list_members(self) -> list[Node]:
         return [node for node in self._cluster.nodes if node.index in self._log_members]
+
+    def _count_required_members(self) -> int:
+        """Further members neither need a replacement nor raise the number of lost disks."""
+        is_large = len(self._entries) >= MIN_NODE_COUNT_FOR_FIVE_MEMBERS
+        return min(len(self._log_members), 5 if is_large else MIN_NODE_COUNT)
 
     def _list_online_nodes(self) -> list[Node]:
         return [node for node in self._cluster.nodes if node not in self._offline_nodes]
@@ -191,7 +197,7 @@ class MemberChangeSchedule:
         """Kills or partitions members one at a time, until --replacement-timeout replaces each."""
         node_count = len(self._cluster.nodes)
         # A member change needs a majority of all nodes.
-        max_count = min((node_count - 1) // 2, node_count - len(self._log_members))
+        max_count = min((node_count - 1) // 2, node_count - self._count_required_members())
         count = max_count if self._is_worst_case else self._generator.randint(1, max_count)
         nodes = self._shuffle_nodes(self._log_members)[:count]
         for node in nodes:
@@ -248,6 +254,10 @@ class MemberChangeSchedule:
             node.pause_process()
         for node in nodes:
             node.kill_process()
+        if self._observation_counts[RECOVERY_ELECTIONS] and self._generator.random() < 0.5:
+            return  # Only the processes have ended, so the members can resume.
+        for node in nodes:
+            node.remove_resume_tokens()
         self._needs_recovery_election |= all(node in nodes for node in self._list_members())
 
     def _start_nodes(self, nodes: Iterable[Node]) -> None:
@@ -279,7 +289,7 @@ class MemberChangeSchedule:
         removed_count = len(self._cluster.nodes) - len(self._entries)
         model = FaultModel(
             self._log_members,
-            (len(self._log_members) - 1) // 2,
+            (self._count_required_members() - 1) // 2,
             max(1, (snapshot.min_log_member_count - 1) // 2) - removed_count,
             shard_nodes,
             find_slot_replicas(self._list_online_nodes()),
