@@ -4,7 +4,7 @@ import networkx
 import pandas
 import pytest
 import spantree
-from fault_cluster import make_put, poll_until
+from fault_cluster import make_put
 from known_issues import check_promise, mark_known_issue
 
 

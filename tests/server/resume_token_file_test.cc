@@ -15,7 +15,6 @@ using testing::ThrowsMessage;
 
 constexpr ResumeToken kToken{
     .incarnation = {1, 2}, .term = 3, .position = {3, 9}, .timeline_id = 7};
-const HostTokens kTokens{kToken, {{0, ResumeToken{.term = 4}}, {5, kToken}}};
 
 class ResumeTokenFileTest : public testing::Test {
  protected:
@@ -25,13 +24,14 @@ class ResumeTokenFileTest : public testing::Test {
     return {directory, cluster_id, peer_address};
   }
 
+  const HostTokens tokens{kToken, {{0, ResumeToken{.term = 4}}, {5, kToken}}};
   const std::filesystem::path directory = fmt::format("/dev/shm/spantree-test-{}", getpid());
 };
 
 TEST_F(ResumeTokenFileTest, KeepsTheLastTokensOfOneNode) {
   EXPECT_EQ(OpenFile().LoadTokens(), HostTokens());
-  OpenFile().StoreTokens(kTokens);
-  EXPECT_EQ(OpenFile().LoadTokens(), kTokens);
+  OpenFile().StoreTokens(tokens);
+  EXPECT_EQ(OpenFile().LoadTokens(), tokens);
   EXPECT_EQ(OpenFile(2, "a:1").LoadTokens(), HostTokens());
   EXPECT_EQ(OpenFile(1, "a:2").LoadTokens(), HostTokens());
   OpenFile().StoreTokens({});
@@ -39,7 +39,7 @@ TEST_F(ResumeTokenFileTest, KeepsTheLastTokensOfOneNode) {
 }
 
 TEST_F(ResumeTokenFileTest, IgnoresADamagedToken) {
-  OpenFile().StoreTokens(kTokens);
+  OpenFile().StoreTokens(tokens);
   std::fstream(std::filesystem::directory_iterator(directory)->path()).put('x');
   EXPECT_EQ(OpenFile().LoadTokens(), HostTokens());
 }

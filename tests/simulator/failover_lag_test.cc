@@ -216,8 +216,7 @@ TEST_P(ZoneLossTest, LossOfAnyOneOfThreeZonesCostsOneFailureTimeout) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Quick, ZoneLossTest, testing::Values(9, 32, 48, 64));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Full, ZoneLossTest,
-                         testing::Values(12, 16, 24, 70, 100, 200));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, ZoneLossTest, testing::Values(12, 16, 24, 70, 100, 200));
 
 NodeId DrawOtherShard(Scenario& scenario, NodeId excluded_node) {
   std::vector<NodeId> nodes = FindNodes(scenario.cluster().config(), &NodeRoles::shard);

@@ -81,13 +81,12 @@ void SimulatedCluster::StopRemovedNodes() {
   }
 }
 
-void SimulatedCluster::StopNode(NodeId node, Task on_exit) {
-  PollExit(node, GetMachine(node).incarnation(), world_.GetTime() + 2 * kExitTimeout,
-           std::move(on_exit));
+void SimulatedCluster::StopNode(NodeId node, const Task& on_exit) {
+  PollExit(node, GetMachine(node).incarnation(), world_.GetTime() + 2 * kExitTimeout, on_exit);
 }
 
 void SimulatedCluster::PollExit(NodeId node, uint64_t incarnation, Duration deadline,
-                                Task on_exit) {
+                                const Task& on_exit) {
   Machine& machine = GetMachine(node);
   if (!machine.IsUp() || machine.incarnation() != incarnation) return;
   if (world_.GetTime() >= deadline) return on_exit();

@@ -44,7 +44,7 @@ class SimulatedCluster {
   void StartAllNodes();
   // Hands over the log as the server does after SIGTERM. `on_exit` must then end the process. It
   // does not run if the process ends earlier.
-  void StopNode(NodeId node, Task on_exit);
+  void StopNode(NodeId node, const Task& on_exit);
   // For nodes that run another history than the model: their maps and messages are not observed.
   void SetUncheckedNodes(std::set<NodeId> nodes);
 
@@ -101,7 +101,7 @@ class SimulatedCluster {
   std::optional<Membership> LoadMembership(NodeId node);
   // Like the server process, a node stores and confirms its removal, and then exits.
   void StopRemovedNodes();
-  void PollExit(NodeId node, uint64_t incarnation, Duration deadline, Task on_exit);
+  void PollExit(NodeId node, uint64_t incarnation, Duration deadline, const Task& on_exit);
   bool IsJoinOfRemovedNode(const wire::Message& message);
   bool IsRefusedByHandshake(const Envelope& envelope) const;
   Verdict InspectMessage(const Envelope& envelope);
