@@ -1,35 +1,12 @@
 #include "forest/subtree_sums.h"
 
-#include "graph/radix_sort.h"
-
 namespace spantree {
 namespace {
 
 using Step = StepFunction::Step;
 
-struct OwnedCost {
-  Cost cost;
-  TourPosition owner;
-};
-
-// The owner's position in the tour of the level that stores the link; for a layer, its lower tour.
-OwnedCost GetOwnedCost(const LayeredTree& tree, LinkLocation location) {
-  if (location.level == 0) {
-    const BaseNode node = tree.base->nodes()[location.index];
-    return {GetSummand(node.link_key.cost), node.position};
-  }
-  const TreeLink& entry = tree.layers[location.level - 1]->change().links.entries()[location.index];
-  return {GetSummand(entry.link.cost), entry.site_positions[0]};
-}
-
-// The same, in the tour of the whole `tree`.
-OwnedCost GetCurrentOwnedCost(const LayeredTree& tree, LinkLocation location) {
-  OwnedCost link = GetOwnedCost(tree, location);
-  for (const auto& layer : std::span(tree.layers).subspan(std::max(location.level, 1U) - 1)) {
-    link.owner = layer->change().splice.Translate(link.owner);
-  }
-  return link;
-}
+// Besides those of the last tree, for the readers of snapshots.
+constexpr size_t kMaxUnusedIndexCount = 8;
 
 // Returns the labels of the lower positions. Most pieces land in the same step as the previous
 // one, and then cost only two comparisons.
@@ -97,64 +74,43 @@ std::vector<Step> LabelIntervals(std::span<const Interval> intervals) {
 
 }  // namespace
 
-// The costs that a layer adds, and the negatives of those that it removes, by lower position.
-class SubtreeCalculator::LayerCosts {
- public:
-  static constexpr size_t kMaxBytesPerEntry = 4 * sizeof(OwnedCost);  // With the sort's copy.
+size_t SubtreeCalculator::CountBytes() const {
+  size_t byte_count = 0;
+  for (const LayerCosts& index : indexes_) byte_count += index.CountBytes();
+  return byte_count;
+}
 
-  LayerCosts(const LayeredTree& tree, uint32_t level)
-      : base_(tree.base), change_(tree.layers[level - 1]->shared_change()) {
-    const LayeredTree lower_tree = {tree.base,
-                                    {tree.layers.begin(), tree.layers.begin() + level - 1}};
-    const ChangeTable<TreeLink>& links = tree.layers[level - 1]->change().links;
-    terms_.reserve(2 * links.entries().size());
-    for (size_t begin = 0; begin < links.entries().size(); begin += kMaxLookupBatchSize) {
-      const size_t end = std::min(begin + kMaxLookupBatchSize, links.entries().size());
-      for (const LinkLocation location : lower_tree.LocateLinks(links.ListIds(begin, end))) {
-        if (!location.IsPresent()) continue;
-        const auto [cost, owner] = GetCurrentOwnedCost(lower_tree, location);
-        terms_.push_back({Cost::FromKey(-cost.key()), owner});
-      }
-      for (uint32_t index = begin; index < end; ++index) {
-        if (links.entries()[index].IsPresent())
-          terms_.push_back(GetOwnedCost(tree, {level, index}));
-      }
+size_t SubtreeCalculator::EstimatePeakBytes(const ForestView& forest) const {
+  const LayeredTree& tree = forest.GetIndexedTree();
+  size_t byte_count = CountBytes();
+  for (uint32_t level = 1; level <= tree.layers.size(); ++level) {
+    const auto is_index = [&](const LayerCosts& index) { return index.IsIndexOf(tree, level); };
+    if (std::ranges::any_of(indexes_, is_index)) continue;
+    byte_count +=
+        tree.layers[level - 1]->change().links.entries().size() * LayerCosts::kMaxBytesPerEntry;
+  }
+  return byte_count;
+}
+
+void SubtreeCalculator::UpdateIndexes(const ForestView& forest) {
+  const LayeredTree& tree = forest.GetIndexedTree();
+  std::erase_if(indexes_, [](const LayerCosts& index) { return index.HasExpiredBase(); });
+  for (uint32_t level = 1; level <= tree.layers.size(); ++level) {
+    // The best is the layer's own index, and then that of its largest predecessor.
+    const auto rate_index = [&](const LayerCosts& index) -> size_t {
+      if (index.IsIndexOf(tree, level)) return SIZE_MAX;
+      return index.MayPrecede(tree, level) ? index.entry_count() : 0;
+    };
+    const auto first_unused = indexes_.begin() + level - 1;
+    const auto best = std::ranges::max_element(first_unused, indexes_.end(), {}, rate_index);
+    if (best != indexes_.end() && rate_index(*best) > 0) {
+      std::rotate(first_unused, best, best + 1);
+    } else {
+      indexes_.emplace(first_unused);
     }
-    RadixSort(terms_, [](const OwnedCost& term) { return term.owner.value; });
-    sums_.Build(terms_.size(), [this](size_t index) { return terms_[index].cost; });
+    indexes_[level - 1].IndexLayer(tree, level);
   }
-
-  // Merging lower layers changes no owner, but rebuilding the base does.
-  bool IsValidFor(const LayeredTree& tree, uint32_t level) const {
-    return base_.lock() == tree.base && change_.lock() == tree.layers[level - 1]->shared_change();
-  }
-
-  void AddCosts(std::span<const Step> labels, std::span<TotalCost> sums) const {
-    const auto get_owner = [](const OwnedCost& term) { return term.owner.value; };
-    for (size_t step = 0; step < labels.size(); ++step) {
-      if (labels[step].value == 0) continue;
-      const auto begin = std::ranges::lower_bound(terms_, labels[step].start, {}, get_owner);
-      const auto end =
-          std::ranges::upper_bound(terms_, GetLastArgument(labels, step), {}, get_owner);
-      sums_.AddRange(
-          begin - terms_.begin(), end - terms_.begin(),
-          [this](size_t index) { return terms_[index].cost; }, sums[labels[step].value]);
-    }
-  }
-
- private:
-  std::weak_ptr<const BaseTree> base_;
-  std::weak_ptr<const TourChange> change_;
-  UninitializedVector<OwnedCost> terms_;
-  SampledSums sums_;
-};
-
-uint64_t SubtreeCalculator::EstimateBytes(const ForestView& forest) {
-  uint64_t entry_count = 0;
-  for (const auto& layer : forest.lookup_tree().layers) {
-    entry_count += layer->change().links.entries().size();
-  }
-  return entry_count * LayerCosts::kMaxBytesPerEntry;
+  indexes_.resize(std::min(indexes_.size(), tree.layers.size() + kMaxUnusedIndexCount));
 }
 
 std::optional<std::vector<Subtree>> SubtreeCalculator::FindSubtrees(const ForestView& forest,
@@ -188,7 +144,7 @@ std::optional<std::vector<Subtree>> SubtreeCalculator::FindSubtrees(const Forest
   }
   const std::vector<Step> labels = LabelIntervals(intervals);
   // Element i becomes the sum of the steps before step i.
-  std::vector<TotalCost> sums = SumCosts(tree, labels, labels.size() + 1);
+  std::vector<TotalCost> sums = SumCosts(forest, labels);
   for (size_t step = 1; step < sums.size(); ++step) sums[step].Add(sums[step - 1]);
   const auto get_prefix_sum = [&](uint32_t position) {
     return sums[std::ranges::lower_bound(labels, position, {}, &Step::start) - labels.begin()];
@@ -197,7 +153,7 @@ std::optional<std::vector<Subtree>> SubtreeCalculator::FindSubtrees(const Forest
   for (size_t index = 0; index < links.size(); ++index) {
     Subtree& subtree = subtrees[tree_link_indexes[index]];
     subtree.status = Subtree::Status::kOtherComponent;
-    const auto [cost, owner] = GetCurrentOwnedCost(tree, locations[index]);
+    const auto [cost, owner] = GetOwnedCost(tree, locations[index]);
     uint32_t token_count = 0;
     for (const Interval interval : list_intervals(links[index])) {
       subtree.status = Subtree::Status::kFound;
@@ -211,14 +167,14 @@ std::optional<std::vector<Subtree>> SubtreeCalculator::FindSubtrees(const Forest
   return subtrees;
 }
 
-std::vector<TotalCost> SubtreeCalculator::SumCosts(const LayeredTree& tree,
-                                                   std::vector<Step> labels, size_t label_count) {
-  std::vector<TotalCost> sums(label_count);
+std::vector<TotalCost> SubtreeCalculator::SumCosts(const ForestView& forest, std::vector<Step> labels) {
+  const LayeredTree& tree = forest.GetIndexedTree();
+  std::vector<TotalCost> sums(labels.size() + 1);
   if (labels.size() == 1) return sums;
-  UpdateCache(tree);
+  UpdateIndexes(forest);
   for (size_t level = tree.layers.size(); level > 0; --level) {
     labels = PullBackLabels(tree.layers[level - 1]->change().splice, labels);
-    cached_layers_[level - 1]->AddCosts(labels, sums);
+    indexes_[level - 1].AddCosts(labels, sums);
   }
   const SiteTokens& tokens = tree.base->nodes().tokens();
   const auto count_nodes_before = [&](size_t step) {
@@ -231,20 +187,6 @@ std::vector<TotalCost> SubtreeCalculator::SumCosts(const LayeredTree& tree,
                                       sums[labels[step].value]);
   }
   return sums;
-}
-
-void SubtreeCalculator::UpdateCache(const LayeredTree& tree) {
-  std::vector<std::shared_ptr<const LayerCosts>> layers(tree.layers.size());
-  for (uint32_t level = 1; level <= layers.size(); ++level) {
-    for (const auto& cached : cached_layers_) {
-      if (cached->IsValidFor(tree, level)) layers[level - 1] = cached;
-    }
-  }
-  cached_layers_ = std::move(layers);
-  for (uint32_t level = 1; level <= cached_layers_.size(); ++level) {
-    auto& layer = cached_layers_[level - 1];
-    if (!layer) layer = std::make_shared<const LayerCosts>(tree, level);
-  }
 }
 
 }  // namespace spantree

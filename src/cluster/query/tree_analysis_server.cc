@@ -144,15 +144,16 @@ void TreeAnalysisServer::ComputeNextSubtrees() {
                          fmt::format("{} pending subtree queries", waiting_subtrees_.size() + 1));
       continue;
     }
-    if (auto error =
-            calculator_memory_.TryResize(SubtreeCalculator::EstimateBytes(*request.view))) {
-      context_.SendAnswer(request.caller, *std::move(error));
-      continue;
-    }
     calculator_use_time_ = context_.runtime.GetTime();
     if (!calculator_) {
       calculator_ = std::make_shared<SubtreeCalculator>();
       ScheduleCacheExpiry();
+    }
+    if (auto error = calculator_memory_.TryResize(calculator_->EstimatePeakBytes(*request.view))) {
+      *calculator_ = {};
+      calculator_memory_.Release();
+      context_.SendAnswer(request.caller, *std::move(error));
+      continue;
     }
     is_computing_subtrees_ = true;
     context_.ComputeOnLane(
@@ -162,6 +163,7 @@ void TreeAnalysisServer::ComputeNextSubtrees() {
         },
         [this, caller = request.caller](wire::ClusterMessage answer) {
           is_computing_subtrees_ = false;
+          std::ignore = calculator_memory_.TryResize(calculator_->CountBytes());
           calculator_memory_.MarkAllocated();
           context_.SendAnswer(caller, std::move(answer));
           ComputeNextSubtrees();
