@@ -18,15 +18,19 @@ TARGETS = {
     "sites": "/v1/sites/links",
     "graph": "/v1/links",
     "tree": "/v1/tree/links",
+    "subtrees": "/v1/tree/subtrees?root_site={site_a}",
+    "heaviest": "/v1/tree/links?order=cost_desc&limit=250000",
+    "connecting": "/v1/tree/connecting-subtree",
+    "components": "/v1/tree/components?max_cost={cost}",
     "watch": "/v1/watch?heartbeat=true",
 }
 
 
 def encode_body(kind: str, links: list[dict[str, str]]) -> bytes | None:
-    if kind in ("tolerances", "details"):
+    if kind in ("tolerances", "details", "subtrees"):
         sample = random.choices(links, k=1000 if kind == "tolerances" else 10_000)
         content = {"links": [{"link_id": link["link_id"]} for link in sample]}
-    elif kind == "sites":
+    elif kind in ("sites", "connecting"):
         content = {"sites": [{"site": link["site_a"]} for link in random.choices(links, k=100_000)]}
     elif kind == "queries":
         pairs = (random.choices(links, k=2) for _ in range(100_000))
@@ -73,7 +77,7 @@ def main() -> None:
 
     def run_client(index: int) -> list[float | None]:
         host = hosts[index % len(hosts)]
-        return repeat_request(host, TARGETS[options.kind], bodies[index], end_time)
+        return repeat_request(host, TARGETS[options.kind].format(**links[0]), bodies[index], end_time)
 
     with ThreadPoolExecutor(options.clients) as executor:
         results = [

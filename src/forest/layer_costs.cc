@@ -11,7 +11,8 @@ constexpr size_t kMinPartSizeRatio = 4;
 template <class Element, class IsBefore>
 size_t SkipElements(std::span<const Element> elements, size_t begin, IsBefore is_before) {
   size_t stride = 1;
-  for (; begin + stride <= elements.size() && is_before(elements[begin + stride - 1]); stride *= 2) {
+  for (; begin + stride <= elements.size() && is_before(elements[begin + stride - 1]);
+       stride *= 2) {
     begin += stride;
   }
   const auto rest = elements.subspan(begin, std::min(stride - 1, elements.size() - begin));
@@ -27,7 +28,8 @@ OwnedCost GetOwnedCost(const LayeredTree& tree, LinkLocation location) {
     link = {GetSummand(node.link_key.cost), node.position};
   } else {
     const auto entries = tree.layers[location.level - 1]->change().links.entries();
-    link = {GetSummand(entries[location.index].link.cost), entries[location.index].site_positions[0]};
+    link = {GetSummand(entries[location.index].link.cost),
+            entries[location.index].site_positions[0]};
   }
   // An entry has the positions of its layer's lower tour.
   for (const auto& layer : std::span(tree.layers).subspan(std::max(location.level, 1U) - 1)) {
@@ -150,8 +152,10 @@ void LayerCosts::AddCosts(std::span<const StepFunction::Step> labels,
     for (size_t step = 0, end = 0; step < labels.size(); ++step) {
       const uint32_t last_position = GetLastArgument(labels, step);
       const size_t begin = end;
-      end = SkipElements(terms, begin, [=](const Term& term) { return term.owner <= last_position; });
-      if (labels[step].value != 0) part.sums.AddRange(begin, end, get_cost, sums[labels[step].value]);
+      end =
+          SkipElements(terms, begin, [=](const Term& term) { return term.owner <= last_position; });
+      if (labels[step].value != 0)
+        part.sums.AddRange(begin, end, get_cost, sums[labels[step].value]);
     }
   }
 }

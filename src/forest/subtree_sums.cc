@@ -167,7 +167,8 @@ std::optional<std::vector<Subtree>> SubtreeCalculator::FindSubtrees(const Forest
   return subtrees;
 }
 
-std::vector<TotalCost> SubtreeCalculator::SumCosts(const ForestView& forest, std::vector<Step> labels) {
+std::vector<TotalCost> SubtreeCalculator::SumCosts(const ForestView& forest,
+                                                   std::vector<Step> labels) {
   const LayeredTree& tree = forest.GetIndexedTree();
   std::vector<TotalCost> sums(labels.size() + 1);
   if (labels.size() == 1) return sums;

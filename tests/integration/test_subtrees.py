@@ -6,6 +6,7 @@ import io
 import json
 import random
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -13,7 +14,7 @@ import networkx
 import pytest
 import spantree
 from api_client import ApiClient, send_request
-from cluster_processes import TIMEOUT_S, wait_until
+from cluster_processes import BINARY, TIMEOUT_S, wait_until
 from graph_model import (
     EXACT_CONTEXT,
     LINK_FIELDS,
@@ -358,13 +359,18 @@ def test_metrics_have_the_total_cost_and_the_component_count(named_cluster):
     )
 
 
-def test_large_answers_and_invalid_requests(start_cluster, tmp_path):
+def start_long_path(start_cluster, tmp_path):
     cluster = start_cluster(1)
     # A path of 1,000,001 links, which every 50,000th link divides under a cost of 1.
     rows = (f"{i},{i},{i + 1},{1 if (i + 1) % 50_000 else 2}\n" for i in range(1_000_001))
     graph_path = tmp_path / "graph.csv"
     graph_path.write_text(",".join(LINK_FIELDS) + "\n" + "".join(rows))
     cluster.run_json_command("import", graph_path, "--bulk")
+    return cluster
+
+
+def test_large_answers_and_invalid_requests(start_cluster, tmp_path):
+    cluster = start_long_path(start_cluster, tmp_path)
 
     def format_sites(sites):
         return json.dumps({"sites": [{"site": site} for site in sites]})
@@ -408,3 +414,20 @@ def test_large_answers_and_invalid_requests(start_cluster, tmp_path):
         response = send_request(cluster.endpoints[0], path, body)
         assert response.status == status, (path, response.text[:200])
         assert message in response.parse_json()["error"]["message"]
+
+
+def test_components_that_are_cut_off_never_look_complete(start_cluster, tmp_path):
+    cluster = start_long_path(start_cluster, tmp_path)
+    # The rows exceed the buffers of the socket and the pipe.
+    arguments = [BINARY, "components", "--max-cost=0", "--endpoints", cluster.endpoints[0]]
+    with (
+        subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as command,
+        spantree.Client(cluster.endpoints) as client,
+    ):
+        stream = client.export_components(0)
+        assert command.stdout.readline() == "site,component\n"
+        cluster.kill_node(0)
+        with pytest.raises(spantree.SpantreeError, match="the export is incomplete"):
+            list(stream)
+        assert command.stdout.read().endswith("\nerror: the export is incomplete\n")
+    assert command.returncode != 0

@@ -62,6 +62,7 @@ class Machine {
   void SetFreePageUtilization(double utilization) { free_page_utilization_ = utilization; }
   // As in the machine's MemoryAccount.
   uint64_t GetPeakArrayBytes(ServiceKind kind) const;
+  uint64_t GetReservedBytes(MemoryUse use) const { return memory_account_->GetReservedBytes(use); }
   // Background work waits up to this long before it runs, and again before `done`.
   void SetMaxBackgroundDelay(Duration delay) { max_background_delay_ = delay; }
   // Overrides that for the wait of `lane` before each job.

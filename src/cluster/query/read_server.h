@@ -49,7 +49,7 @@ class ForestReadServer {
   QueryContext& context_;
   ViewWaiter& views_;
   AnalysisServer analysis_server_;
-  TreeAnalysisServer tree_analysis_server_{context_};
+  TreeAnalysisServer tree_analysis_server_{context_, views_};
   uint64_t waiting_bytes_ = 0;
   uint64_t pending_query_bytes_ = 0;  // On the query lane.
   std::map<uint64_t, PinnedExport> exports_;

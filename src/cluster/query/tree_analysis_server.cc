@@ -7,16 +7,11 @@
 namespace spantree {
 namespace {
 
-using std::chrono_literals::operator""s;
-
 // The lanes finish these within a gateway's timeout.
 constexpr size_t kMaxLongPathCount = 8;
 constexpr size_t kMaxShortPathCount = 512;
-constexpr size_t kMaxWaitingSubtreesCount = 512;
 // A link of a result, its encoded copy, and its share of the search.
 constexpr uint64_t kBytesPerLink = 160;
-constexpr Duration kSubtreeQueueTimeout = 1s;
-constexpr Duration kSubtreeCacheTimeout = 10s;
 
 wire::ClusterMessage EncodeAnswer(const AnalysisResult& result) {
   wire::ClusterMessage answer;
@@ -56,14 +51,6 @@ Result<wire::ClusterMessage> FindPaths(const ForestView& view, const ConnectingS
   return EncodeAnswer({.version = view.GetVersion(), .connecting_subtree = std::move(*subtree)});
 }
 
-wire::ClusterMessage FindSubtrees(SubtreeCalculator& calculator, const ForestView& view,
-                                  const SubtreesQuery& query) {
-  auto subtrees = calculator.FindSubtrees(view, query);
-  if (!subtrees)
-    return EncodeAnswer({.version = view.GetVersion(), .absent_site = query.root_site});
-  return EncodeAnswer({.version = view.GetVersion(), .subtrees = std::move(*subtrees)});
-}
-
 }  // namespace
 
 void TreeAnalysisServer::AnswerQuery(const Caller& caller, const SharedView& view,
@@ -79,8 +66,7 @@ void TreeAnalysisServer::AnswerQuery(const Caller& caller, const SharedView& vie
           {.version = view->GetVersion(), .heaviest_links = FindHeaviestLinks(*view, limit)});
     });
   } else {
-    EnqueueSubtrees({caller, view, std::get<SubtreesQuery>(std::move(query)),
-                     context_.runtime.GetTime() + kSubtreeQueueTimeout});
+    subtree_server_.AnswerQuery(caller, view, std::get<SubtreesQuery>(std::move(query)));
   }
 }
 
@@ -104,7 +90,8 @@ void TreeAnalysisServer::ComputeOnPathLane(
     std::function<Result<wire::ClusterMessage>()> compute_answer) {
   size_t& path_count = is_short ? short_path_count_ : long_path_count_;
   if (path_count >= (is_short ? kMaxShortPathCount : kMaxLongPathCount)) {
-    return RefuseAsOverloaded(caller, fmt::format("{} pending paths", path_count));
+    return context_.SendAnswer(
+        caller, context_.MakeOverloadError(fmt::format("{} pending paths", path_count)));
   }
   const auto memory =
       std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kRead);
@@ -118,72 +105,6 @@ void TreeAnalysisServer::ComputeOnPathLane(
                            --path_count;
                            context_.SendAnswer(caller, std::move(answer));
                          });
-}
-
-void TreeAnalysisServer::EnqueueSubtrees(PendingSubtrees request) {
-  uint64_t waiting_bytes = 0;
-  for (const PendingSubtrees& waiting : waiting_subtrees_) {
-    waiting_bytes += waiting.query.link_ids.size() * sizeof(LinkId);
-  }
-  if (waiting_subtrees_.size() >= kMaxWaitingSubtreesCount ||
-      waiting_bytes >= context_.budgets.waiting_request_bytes) {
-    return RefuseAsOverloaded(request.caller,
-                              fmt::format("{} pending subtree queries", waiting_subtrees_.size()));
-  }
-  waiting_subtrees_.push_back(std::move(request));
-  ComputeNextSubtrees();
-}
-
-// The queue is here and not on the lane, so that a request is dropped before its client times out.
-void TreeAnalysisServer::ComputeNextSubtrees() {
-  while (!is_computing_subtrees_ && !waiting_subtrees_.empty()) {
-    PendingSubtrees request = std::move(waiting_subtrees_.front());
-    waiting_subtrees_.pop_front();
-    if (request.deadline < context_.runtime.GetTime()) {
-      RefuseAsOverloaded(request.caller,
-                         fmt::format("{} pending subtree queries", waiting_subtrees_.size() + 1));
-      continue;
-    }
-    calculator_use_time_ = context_.runtime.GetTime();
-    if (!calculator_) {
-      calculator_ = std::make_shared<SubtreeCalculator>();
-      ScheduleCacheExpiry();
-    }
-    if (auto error = calculator_memory_.TryResize(calculator_->EstimatePeakBytes(*request.view))) {
-      *calculator_ = {};
-      calculator_memory_.Release();
-      context_.SendAnswer(request.caller, *std::move(error));
-      continue;
-    }
-    is_computing_subtrees_ = true;
-    context_.ComputeOnLane(
-        Lane::kSubtree,
-        [calculator = calculator_, view = request.view, query = std::move(request.query)] {
-          return FindSubtrees(*calculator, *view, query);
-        },
-        [this, caller = request.caller](wire::ClusterMessage answer) {
-          is_computing_subtrees_ = false;
-          std::ignore = calculator_memory_.TryResize(calculator_->CountBytes());
-          calculator_memory_.MarkAllocated();
-          context_.SendAnswer(caller, std::move(answer));
-          ComputeNextSubtrees();
-        });
-  }
-}
-
-void TreeAnalysisServer::ScheduleCacheExpiry() {
-  context_.runtime.Schedule(kSubtreeCacheTimeout, [this] {
-    if (is_computing_subtrees_ ||
-        context_.runtime.GetTime() - calculator_use_time_ < kSubtreeCacheTimeout) {
-      return ScheduleCacheExpiry();
-    }
-    calculator_.reset();
-    calculator_memory_.Release();
-  });
-}
-
-void TreeAnalysisServer::RefuseAsOverloaded(const Caller& caller, std::string_view load) {
-  context_.SendAnswer(caller, context_.MakeOverloadError(load));
 }
 
 }  // namespace spantree
