@@ -177,15 +177,18 @@ std::vector<TotalCost> SubtreeCalculator::SumCosts(const ForestView& forest,
     labels = PullBackLabels(tree.layers[level - 1]->change().splice, labels);
     indexes_[level - 1].AddCosts(labels, sums);
   }
-  const SiteTokens& tokens = tree.base->nodes().tokens();
-  const auto count_nodes_before = [&](size_t step) {
+  // The first node of each step, and then the node count.
+  const BaseNodes& nodes = tree.base->nodes();
+  const std::vector<uint32_t> first_nodes = nodes.ListNodesAt(labels.size() + 1, [&](size_t step) {
     const uint32_t position = step < labels.size() ? labels[step].start : UINT32_MAX;
-    return tokens.GetRank(TourPosition(std::min(position, tokens.tour_length())));
-  };
+    return TourPosition(std::min(position, nodes.tokens().tour_length()));
+  });
+  const CostBlocks& blocks = tree.base->cost_blocks();
   for (size_t step = 0; step < labels.size(); ++step) {
+    const size_t later_step = std::min<size_t>(step + kPrefetchDistance, labels.size());
+    __builtin_prefetch(nodes.keys()->link_keys.data() + first_nodes[later_step]);
     if (labels[step].value == 0) continue;
-    tree.base->cost_blocks().AddCosts(count_nodes_before(step), count_nodes_before(step + 1),
-                                      sums[labels[step].value]);
+    blocks.AddCosts(first_nodes[step], first_nodes[step + 1], sums[labels[step].value]);
   }
   return sums;
 }

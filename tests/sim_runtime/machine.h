@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/memory_account.h"
 #include "sim_runtime/disk.h"
 #include "sim_runtime/network.h"
 

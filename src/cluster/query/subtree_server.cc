@@ -10,7 +10,7 @@ using std::chrono_literals::operator""s;
 
 constexpr size_t kMaxWaitingRequestCount = 512;
 constexpr Duration kQueueTimeout = 1s;
-constexpr Duration kIndexUpdateInterval = 250ms;
+constexpr Duration kIndexUpdateInterval = 50ms;
 constexpr Duration kIndexTimeout = 60s;
 
 wire::ClusterMessage FindSubtrees(SubtreeCalculator& calculator, const ForestView& view,
