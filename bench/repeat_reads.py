@@ -77,7 +77,9 @@ def main() -> None:
 
     def run_client(index: int) -> list[float | None]:
         host = hosts[index % len(hosts)]
-        return repeat_request(host, TARGETS[options.kind].format(**links[0]), bodies[index], end_time)
+        return repeat_request(
+            host, TARGETS[options.kind].format(**links[0]), bodies[index], end_time
+        )
 
     with ThreadPoolExecutor(options.clients) as executor:
         results = [

@@ -46,7 +46,12 @@ class Interfaces:
             pass
 
     def _run(self, arguments: list[object]) -> None:
-        command = [self._options.binary, *map(str, arguments), "--endpoints", self._options.endpoint]
+        command = [
+            self._options.binary,
+            *map(str, arguments),
+            "--endpoints",
+            self._options.endpoint,
+        ]
         subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=True)
 
 

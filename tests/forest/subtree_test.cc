@@ -210,14 +210,26 @@ class SubtreeTest : public ForestTest, public testing::WithParamInterface<uint64
 TEST_P(SubtreeTest, MatchesSearchesOfTheModel) {
   RunRandomEpoch(3 * site_count);
   size_t max_layer_count = 0;
+  std::shared_ptr<const ForestView> snapshot_view;
+  SubtreesQuery snapshot_query;
+  std::optional<std::vector<Subtree>> snapshot_answer;
   for (int epoch = 0; epoch < 60 && !HasFailure(); ++epoch) {
     SCOPED_TRACE(epoch);
     RunRandomEpoch(1 + random() % (epoch % 10 == 0 ? site_count / 4 : 12));
     CheckAnswers();
     max_layer_count = std::max(max_layer_count, forest->GetView()->GetIndexedTree().layers.size());
-    // The calculator must not reuse an index for the same layers over another base.
+    // The calculator must not reuse an index for the same layers over another base, even while a
+    // reader keeps the old one.
+    const std::shared_ptr<const ForestView> old_view = forest->GetView();
     AdvanceCompaction();
-    if (epoch % 2 == 0) CheckAnswers();
+    CheckAnswers();
+    if (epoch % 7 == 0) {
+      snapshot_view = old_view;
+      snapshot_query = {model.GetSites()[0]};
+      for (const Link& link : model.tree()) snapshot_query.link_ids.push_back(link.id);
+      snapshot_answer = calculator.FindSubtrees(*snapshot_view, snapshot_query);
+    }
+    EXPECT_EQ(calculator.FindSubtrees(*snapshot_view, snapshot_query), snapshot_answer);
   }
   EXPECT_GE(max_layer_count, 3U);
   EXPECT_TRUE(statuses.contains(Subtree::Status::kFound));
@@ -225,6 +237,52 @@ TEST_P(SubtreeTest, MatchesSearchesOfTheModel) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SubtreeTest, testing::Range<uint64_t>(0, 12));
+
+class SubtreeIndexTest : public ForestTest {
+ protected:
+  // A base without layers. Its path has the total cost 4000.
+  SubtreeIndexTest() {
+    PutPath(400);
+    forest = Forest::Build(model.tree(), Epoch(1), forest->GetView()->GetVersion());
+  }
+
+  void RepriceLink(uint64_t id, int64_t cost) {
+    RunEpoch({Update::MakeReprice(LinkId(id), Cost::FromDecimal(cost))});
+  }
+
+  std::string GetCostBehind(uint64_t id) {
+    const auto subtrees = calculator.FindSubtrees(*forest->GetView(), {SiteId(0), {LinkId(id)}});
+    return subtrees.value().at(0).total_cost.ToString();
+  }
+
+  SubtreeCalculator calculator;
+};
+
+TEST_F(SubtreeIndexTest, IsNotReusedForOtherLinksOverTheSameBase) {
+  const std::shared_ptr<const ForestView> base_view = forest->GetView();
+  const GraphModel base_model = model;
+  RepriceLink(5, 3);
+  EXPECT_EQ(GetCostBehind(100), "2990");
+  forest = std::make_unique<Forest>(base_view);
+  model = base_model;
+  RepriceLink(300, 3);
+  EXPECT_EQ(GetCostBehind(100), "2983");
+}
+
+// Each layer above the lowest has only link 300, and removes another cost of it.
+TEST_F(SubtreeIndexTest, IsNotReusedForTheSameLinksOverOtherLayers) {
+  for (uint64_t id = 0; id < 10; ++id) RepriceLink(id, 9);
+  for (int64_t cost = 9; cost > -30; --cost) {
+    if (cost % 3 == 0) {
+      LayeredTree tree = forest->GetView()->GetIndexedTree();
+      tree.MergeLayers(0);
+      forest = std::make_unique<Forest>(
+          std::make_shared<const ForestView>(forest->GetView()->header(), std::move(tree)));
+    }
+    RepriceLink(300, cost);
+    EXPECT_EQ(GetCostBehind(100), std::to_string(2980 + cost));
+  }
+}
 
 TEST_F(ForestTest, HasNoPartsWhenEmpty) {
   const std::shared_ptr<const ForestView> view = forest->GetView();
