@@ -260,7 +260,7 @@ boost::asio::awaitable<Result<TreeDiffHeader>> StreamDiff(
   TreeDiffHeader header;
   TreeDiffCounts counts;
   // A proxy may turn a reset into an orderly end.
-  std::optional<Error> stream_error = Error{wire::UNAVAILABLE, "its last line is missing"};
+  std::optional<Error> stream_error = Error{wire::UNAVAILABLE, "no last line has its counts"};
   const auto consume_line = [&](std::string_view line) {
     const auto content = ParseDiffLine(line);
     if (const auto* part = std::get_if<TreeDiffPart>(&content)) {

@@ -81,6 +81,29 @@ def test_truncated_export_fails_in_every_client(start_cluster, omits_whole_row):
             send_request(f"http://{address}", "/v1/tree/links")
 
 
+@pytest.mark.parametrize("omitted_line_index", [1, 2])
+def test_diff_without_one_of_its_lines_fails_in_every_client(start_cluster, omitted_line_index):
+    cluster = start_cluster(1)
+    version = cluster.run_json_command("snapshots", "create")["version"]
+    put_path(cluster, 10)
+
+    def omit_line(request_line, response):
+        if b"/v1/tree/diff" not in request_line:
+            return response
+        header, separator, body = response.partition(b"\r\n\r\n")
+        lines = body.splitlines(keepends=True)
+        del lines[omitted_line_index]
+        return header + separator + b"".join(lines)
+
+    with run_http10_proxy(cluster, omit_line) as address:
+        result = run_command("diff", version, "--endpoints", address)
+        assert result.returncode == 1 and "the diff is incomplete" in result.stderr
+        assert "links:" not in result.stdout
+        with spantree.Client(address, timeout_s=0, discover_nodes=False) as client:
+            with pytest.raises(spantree.SpantreeError, match="the diff is incomplete"):
+                client.diff_trees(version)
+
+
 @pytest.mark.parametrize("kept_line_count", [1, 3])
 def test_truncated_graph_export_fails_in_every_client(start_cluster, kept_line_count):
     cluster = start_cluster(1)

@@ -3,20 +3,18 @@
 import copy
 import gzip
 import json
+import re
 import subprocess
-import sys
 import threading
 from contextlib import closing, contextmanager
 from decimal import Decimal
 
 import pytest
+import spantree
 from api_client import ApiClient, open_connection, send_request
-from cluster_processes import BINARY, REPOSITORY, run_command, wait_until
+from cluster_processes import BINARY, run_command, wait_until
 from graph_model import LINK_FIELDS, ExpectedTree, format_csv, index_links, parse_csv
 from verified_cluster import VerifiedCluster, assert_contains
-
-sys.path.insert(0, str(REPOSITORY / "clients/python"))
-import spantree  # noqa: E402
 
 DIFF_LISTS = ("entered", "left", "repriced")
 
@@ -516,3 +514,29 @@ def test_recovery_ends_all_snapshots(start_cluster):
     assert version > snapshot["version"]
     assert_expired(cluster.endpoints[0], snapshot["version"])
     verify_snapshot(cluster, cluster.endpoints[0], version, ExpectedTree(cluster.model))
+
+
+def test_snapshot_beyond_the_budget_is_refused_and_writes_continue(start_cluster):
+    """Each round reprices every link, so that its view shares little with the others."""
+    cluster, link_count = start_cluster(1, "--memory-limit", "512MiB"), 100_000
+    versions = []
+    for cost in range(1, 100):
+        rows = "".join(f"{i},{i},{i + 1},{cost}\n" for i in range(link_count))
+        body = "link_id,site_a,site_b,cost\n" + rows
+        assert cluster.client.send_with_retries("/v1/updates", body, "text/csv").status == 200
+        response = send_request(cluster.endpoints[0], "/v1/snapshots", "")
+        if response.status != 200:
+            break
+        versions.append(response.parse_json()["version"])
+    assert response.parse_json()["error"]["code"] == "memory_full"
+    assert len(versions) > 1 and "release one" in response.text
+    metrics = send_request(cluster.endpoints[0], "/metrics").text
+    assert 0 < int(re.search(r"^spantree_node_snapshot_bytes (\d+)", metrics, re.M)[1]) <= 128 << 20
+    total = cluster.client.fetch_json(f"/v1/tree?at_version={versions[-1]}")
+    assert total["total_cost"] == str(len(versions) * link_count)
+    cluster.client.write_updates(
+        [{"op": "put", "link_id": "0", "site_a": "0", "site_b": "2", "cost": "1"}]
+    )
+    for version in versions:
+        assert release_snapshot(cluster.endpoints[0], version)[0] == 200
+    cluster.client.fetch_json("/v1/snapshots", {})

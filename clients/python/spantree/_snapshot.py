@@ -1,12 +1,14 @@
 """Snapshots of the tree, and their differences (docs/snapshots.md)."""
 
 import http.client
+import io
 import json
 from contextlib import suppress
+from operator import itemgetter
 from typing import Any
 
 from . import _model as model
-from ._errors import SpantreeError
+from ._errors import RetryableError, SpantreeError
 from ._process import get_process_key
 from ._reader import Reader, ReadOptions, SnapshotKey
 from ._transport import Transport
@@ -90,14 +92,23 @@ def list_snapshots(reader: Reader) -> list[model.SnapshotInfo]:
     ]
 
 
-def _parse_diff_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
-    diff, *parts, counts = (json.loads(line) for line in body.split(b"\n") if line)
-    for name in _DIFF_LISTS:
-        diff[name] = [link for part in parts for link in part[name]]
-        if counts.get(f"{name}_count") != len(diff[name]):
-            raise http.client.HTTPException(f"the diff is incomplete: {counts.get('error')}")
-        diff[name].sort(key=lambda link: int(link["link_id"]))
-    return headers, diff["version"], diff
+def _parse_diff_response(headers: Any, body: bytes) -> tuple[Any, int, model.TreeDiff]:
+    """Decodes one line at a time: the JSON objects of all would slow the garbage collector."""
+    lines = (json.loads(line) for line in io.BytesIO(body) if line.strip())
+    decode_diff, header = make_decoder(model.TreeDiff), next(lines, {})
+    diff = decode_diff(header | dict.fromkeys(_DIFF_LISTS, []))
+    for line in lines:
+        if "entered" in line:
+            part = decode_diff(header | line)
+            for name in _DIFF_LISTS:
+                getattr(diff, name).extend(getattr(part, name))
+        elif all(line.get(f"{name}_count") == len(getattr(diff, name)) for name in _DIFF_LISTS):
+            for name in _DIFF_LISTS:
+                getattr(diff, name).sort(key=itemgetter(0))
+            return headers, diff.version, diff
+        elif "error" in line:
+            raise RetryableError(line["error"]["code"], line["error"]["message"])
+    raise http.client.HTTPException("the diff is incomplete: no last line has its counts")
 
 
 def _get_key(name: str, snapshot: Snapshot | int) -> SnapshotKey:
@@ -110,5 +121,6 @@ def _get_key(name: str, snapshot: Snapshot | int) -> SnapshotKey:
 def diff_trees(reader: Reader, old: Snapshot | int, new: Snapshot | int | None) -> model.TreeDiff:
     parameters = {"from_version": _get_key("old", old).version, "names": reader.names_flag}
     options = ReadOptions(snapshot=None if new is None else _get_key("new", new))
+    diff: model.TreeDiff
     _, diff = reader.send_read("/v1/tree/diff", parameters, None, options, _parse_diff_response)
-    return make_decoder(model.TreeDiff)(diff)
+    return diff

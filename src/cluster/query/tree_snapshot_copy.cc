@@ -57,7 +57,7 @@ void TreeSnapshotCopy::AddPage(wire::ExportReply page) {
   const bool is_first_page = cursor_.export_id() == 0;
   const bool is_last_page = !page.has_next();
   cursor_ = page.next();
-  if (auto error = reservation_.TryResize(page.link_count() * kPeakBytesPerLink))
+  if (auto error = reservation_->TryResize(page.link_count() * kPeakBytesPerLink))
     return Complete(std::move(*error));
   context_.ComputeOnLane(
       Lane::kTreeSnapshot,
@@ -78,7 +78,10 @@ void TreeSnapshotCopy::AddPage(wire::ExportReply page) {
 void TreeSnapshotCopy::BuildView() {
   context_.ComputeOnLane(
       Lane::kTreeSnapshot,
-      [kruskal = std::move(kruskal_), version = version_]() mutable {
+      [kruskal = std::move(kruskal_), reservation = std::move(reservation_),
+       version = version_]() mutable {
+        // The build takes its memory also if this object is destroyed meanwhile.
+        const auto held_reservation = std::move(reservation);
         return RunOnOneThread([&] {
           // All link ids are distinct, so no link is replaced.
           kruskal->MergeBatch(StreamingKruskal::ReplacedLinks::kSelect);

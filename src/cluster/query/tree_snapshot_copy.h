@@ -30,7 +30,8 @@ class TreeSnapshotCopy {
   QueryContext& context_;
   const NodeId source_;
   const Version version_;
-  MemoryReservation reservation_{context_.runtime.GetMemoryAccount(), MemoryUse::kSnapshot};
+  std::shared_ptr<MemoryReservation> reservation_ = std::make_shared<MemoryReservation>(
+      context_.runtime.GetMemoryAccount(), MemoryUse::kSnapshot);
   Callback<std::shared_ptr<const ForestView>> callback_;
   wire::ForestRequest::ExportCursor cursor_;  // Of the next page.
   // Used on the lane only.
