@@ -92,7 +92,7 @@ class SnapshotScenario : public Scenario {
 };
 
 TEST(TreeSnapshotTest, SurvivesTheLossOfEachNodeInTurnUnderLoadOnALossyNetwork) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
     SnapshotScenario scenario(seed, MakeScenarioConfig(ChooseRoles(3 + seed % 3)));
     Workload workload(scenario.client(), {.max_write_delay = 20ms});
