@@ -6,10 +6,11 @@
 #include "forest/base_nodes.h"
 #include "forest/cost_blocks.h"
 #include "forest/id_directory.h"
+#include "forest/reservable_part.h"
 
 namespace spantree {
 
-class BaseTree {
+class BaseTree : public ReservablePart {
  public:
   explicit BaseTree(std::shared_ptr<const BaseNodes> nodes);
   BaseTree(const BaseTree&) = delete;

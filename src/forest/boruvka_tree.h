@@ -12,10 +12,11 @@
 #include <span>
 
 #include "forest/base_nodes.h"
+#include "forest/reservable_part.h"
 
 namespace spantree {
 
-class BoruvkaTree {
+class BoruvkaTree : public ReservablePart {
  public:
   // Keeps only nodes.keys(). Takes 24 bytes per node at its peak, and 12 afterwards.
   explicit BoruvkaTree(const BaseNodes& nodes);

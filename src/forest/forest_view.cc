@@ -50,6 +50,16 @@ uint64_t ForestView::CountBytesNotIn(const ForestView& other) const {
   return byte_count;
 }
 
+std::shared_ptr<const ForestView> ForestView::CreateReservedView() const {
+  const LayeredTree& tree = GetIndexedTree();
+  const std::array<const ReservablePart*, 2> parts = {tree.base.get(), tree.path_index.get()};
+  for (const ReservablePart* part : parts) ++part->reservation_count;
+  return {new ForestView(header_, tree), [parts](const ForestView* view) {
+            for (const ReservablePart* part : parts) --part->reservation_count;
+            delete view;
+          }};
+}
+
 QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
   std::vector<TreeLinkId> link_ids;
   std::vector<SiteId> sites;

@@ -45,6 +45,9 @@ class ForestView {
   std::vector<MemoryPart> ListMemoryParts() const;
   // The bytes that this view keeps in memory beyond those of `other`.
   uint64_t CountBytesNotIn(const ForestView& other) const;
+  // Returns the same forest, with its path index, for a holder that reserves all its memory. Other
+  // old views defer the next rebuild, which makes epochs slower; this one does not.
+  std::shared_ptr<const ForestView> CreateReservedView() const;
 
   QueryResults AnswerQueries(std::span<const Query> queries) const;
   // The position of an unknown site is 0.

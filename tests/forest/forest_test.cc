@@ -147,7 +147,7 @@ TEST_F(ForestTest, KeepsCheaperTreeLinkThatItsOldCostWouldEvict) {
   EXPECT_THAT(applied.change.removed, testing::Contains(MakeLink(3, 3, 4, 7)));
 }
 
-TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUse) {
+TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUseWithoutAReservation) {
   PutPath(400);
   int64_t cost = 10;
   const auto count_epochs_until_rebuild = [&] {
@@ -168,6 +168,11 @@ TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUse) {
   const std::shared_ptr<const ForestView> exported_view = forest->GetView();
   count_epochs_until_rebuild();
   EXPECT_GT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
+
+  RunDueJobs();
+  const std::shared_ptr<const ForestView> snapshot = forest->GetView()->CreateReservedView();
+  count_epochs_until_rebuild();
+  EXPECT_LT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
 }
 
 TEST_F(ForestTest, AnswersAndAdvancesBetweenTheTwoJobsOfARebuild) {

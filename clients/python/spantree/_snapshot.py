@@ -95,7 +95,8 @@ def list_snapshots(reader: Reader) -> list[model.SnapshotInfo]:
 def _parse_diff_response(headers: Any, body: bytes) -> tuple[Any, int, model.TreeDiff]:
     """Decodes one line at a time: the JSON objects of all would slow the garbage collector."""
     lines = (json.loads(line) for line in io.BytesIO(body) if line.strip())
-    decode_diff, header = make_decoder(model.TreeDiff), next(lines, {})
+    header: dict[str, Any] = next(lines, {})
+    decode_diff = make_decoder(model.TreeDiff)
     diff = decode_diff(header | dict.fromkeys(_DIFF_LISTS, []))
     for line in lines:
         if "entered" in line:

@@ -88,17 +88,16 @@ void TreeSnapshotServer::PinSnapshot(const Caller& caller, const wire::TreeSnaps
 
 std::optional<Error> TreeSnapshotServer::AddSnapshot(const wire::TreeSnapshot& request,
                                                      const SharedView& view) {
-  // It omits the layers that the path index has replaced.
-  auto indexed_view = std::make_shared<const ForestView>(view->header(), view->GetIndexedTree());
+  SharedView reserved_view = view->CreateReservedView();
   if (!table_.HasView(view->GetVersion())) {
-    if (auto error = ReserveMemory(*indexed_view)) return error;
+    if (auto error = ReserveMemory(*reserved_view)) return error;
   }
   const TimePoint expiry_time = GetTime() + Duration(request.ttl_us());
   if (!table_.MergeSnapshot(request.snapshot_id(), {view->GetVersion(), expiry_time})) {
     return Error{wire::UNAVAILABLE,
                  "the snapshot was released or the table became full during its creation"};
   }
-  table_.SetView(std::move(indexed_view));
+  table_.SetView(std::move(reserved_view));
   return std::nullopt;
 }
 
@@ -212,7 +211,8 @@ bool TreeSnapshotServer::CanStartCopy() const {
 void TreeSnapshotServer::StartCopy(NodeId source, Version version) {
   const SharedView current_view = published_view_.GetReplica().view;
   if (current_view && current_view->GetVersion() == version && current_view->IsIndexed())
-    return FinishCopy(context_.runtime.GetAddress().node, version, current_view);
+    return FinishCopy(context_.runtime.GetAddress().node, version,
+                      current_view->CreateReservedView());
   copy_ = std::make_unique<TreeSnapshotCopy>(context_, source, version,
                                              [this, source, version](Result<SharedView> view) {
                                                copy_.reset();
