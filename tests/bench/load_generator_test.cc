@@ -19,9 +19,9 @@ class ImportedApi : public FakeApi {
     callback(
         ClusterStatus{.bounds = {.last_version = Version(10'000)}, .services = list_services()});
   }
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+  void AnswerQueries(std::vector<Query> queries, ReadPoint point,
                      Callback<QueryResults> callback) override {
-    FakeApi::AnswerQueries({}, min_version, [&](Result<QueryResults> results) {
+    FakeApi::AnswerQueries({}, point, [&](Result<QueryResults> results) {
       results->results.resize(queries.size());
       results->version = map_version(results->version);
       callback(std::move(results));
