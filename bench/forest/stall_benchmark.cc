@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 #include <random>
+#include <ranges>
 
 #include "forest/epoch.h"
 #include "forest/forest.h"
@@ -22,6 +23,7 @@ struct Options {
   double updates_per_second = 50'000;
   size_t thread_count = 4;
   int64_t duration_s = 60;
+  size_t replay_batch_size = 0;
 };
 
 // Mostly near the site, and sometimes far from it. Every link leads to a lower site.
@@ -73,7 +75,8 @@ EpochInput DrawEpoch(const Options& options, std::mt19937_64& random) {
   return epoch;
 }
 
-void RunEpoch(const EpochInput& epoch, Forest& forest, JobRunner& jobs,
+// Returns the delta.
+std::string RunEpoch(const EpochInput& epoch, Forest& forest, JobRunner& jobs,
               std::map<std::string, Timer>& timers) {
   double epoch_ms = 0;
   const auto measure_stage = [&](const std::string& name, const auto& function) {
@@ -96,12 +99,43 @@ void RunEpoch(const EpochInput& epoch, Forest& forest, JobRunner& jobs,
                 [&] { delta = PlanDelta(*forest.GetView(), cuts, std::move(candidates)); });
   measure_stage("ApplyDelta", [&] { forest.ApplyDelta(delta, Version()); });
   timers["whole epoch"].AddSample(epoch_ms);
+  return delta;
+}
+
+// Does what a replica does after a restart, without its reads.
+void MeasureRestart(std::vector<std::string> blocks, std::span<const std::string> payloads,
+                    size_t batch_size, std::map<std::string, Timer>& timers) {
+  std::unique_ptr<Forest> forest;
+  auto block = blocks.begin();
+  const auto read_block = [&]() -> std::optional<std::string> {
+    if (block == blocks.end()) return std::nullopt;
+    return std::move(*block++);
+  };
+  timers["Restore"].MeasureMilliseconds([&] { forest = Forest::Restore(read_block); },
+                                        CLOCK_MONOTONIC);
+  JobRunner jobs;
+  std::map<std::string, Timer> job_timers;
+  for (size_t first = 0; first < payloads.size(); first += batch_size) {
+    std::vector<Forest::EncodedDelta> deltas;
+    for (const std::string& payload : payloads | std::views::drop(first) | std::views::take(batch_size)) {
+      deltas.push_back({payload, Version()});
+    }
+    const auto replay_batch = [&] {
+      forest->ApplyDeltas(deltas, [](const auto&, const auto&) {});
+      jobs.PollJobs(*forest, job_timers);
+    };
+    timers["replay"].MeasureMilliseconds(replay_batch, CLOCK_MONOTONIC);
+  }
 }
 
 void RunBenchmark(const Options& options) {
   using Clock = std::chrono::steady_clock;
   std::mt19937_64 random(options.site_count);
-  const std::unique_ptr<Forest> forest = BuildRandomForest(options.site_count, random);
+  std::unique_ptr<Forest> forest = BuildRandomForest(options.site_count, random);
+  const bool replays = options.replay_batch_size > 0;
+  std::vector<std::string> blocks;
+  std::vector<std::string> deltas;
+  if (replays) forest->GetView()->WriteBlocks([&](auto block) { blocks.emplace_back(block); });
   const std::chrono::duration<double> period(options.epoch_size / options.updates_per_second);
   std::map<std::string, Timer> timers;
   JobRunner jobs;
@@ -110,14 +144,18 @@ void RunBenchmark(const Options& options) {
   for (const auto end_time = Clock::now() + std::chrono::seconds(options.duration_s);
        Clock::now() < end_time; update_count += options.epoch_size) {
     const auto start_time = Clock::now();
-    RunEpoch(DrawEpoch(options, random), *forest, jobs, timers);
+    std::string delta = RunEpoch(DrawEpoch(options, random), *forest, jobs, timers);
+    if (replays) deltas.push_back(std::move(delta));
     std::this_thread::sleep_until(start_time + period);
   }
-  for (auto& [name, timer] : timers) timer.PrintRow(name);
   fmt::print("updates_per_second={} cpu_s={:.1f} peak_bytes_per_site={:.0f}\n",
              update_count / options.duration_s,
              static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC,
              ReadMemoryBytes("VmHWM") / options.site_count);
+  jobs = {};
+  forest.reset();
+  if (replays) MeasureRestart(std::move(blocks), deltas, options.replay_batch_size, timers);
+  for (auto& [name, timer] : timers) timer.PrintRow(name);
 }
 
 }  // namespace
@@ -133,6 +171,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--duration", options.duration_s, "In seconds")->check(CLI::PositiveNumber);
+  app.add_option("--replay-batch", options.replay_batch_size,
+ "Also time a restart that replays the deltas in batches of this size; the peak then includes a checkpoint");
   CLI11_PARSE(app, argc, argv);
   spantree::ConfigureMalloc();
   spantree::SetComputeThreadCount(options.thread_count);

@@ -119,6 +119,10 @@ void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
           checkpointer_->RejectRecoveryPoint(forest.error().message);
           return RecoverReplica();
         }
+        if (point.reader) {
+          LogInfo(runtime(), "loaded the checkpoint at version {}; the log ends at version {}",
+                  point.GetHeader().version, point.bounds.last_version);
+        }
         rebuild_time_.reset();
         checkpointer_->ClaimRecoveryPoint(point);
         components_ = std::make_unique<Components>(*this, std::move(*forest), point.bounds);

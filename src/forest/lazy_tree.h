@@ -15,7 +15,7 @@ class LazyTree {
  public:
   // Every layer of `tree` has its path index.
   explicit LazyTree(LayeredTree tree) : lookup_tree_(std::move(tree)) {}
-  // The top layer of `tree` has none, and is to be merged with those from `first_merged_layer` on.
+  // The layers from `first_merged_layer` on are to be merged, and may have none.
   LazyTree(LayeredTree tree, size_t first_merged_layer)
       : lookup_tree_(std::move(tree)),
         first_merged_layer_(first_merged_layer),

@@ -241,6 +241,48 @@ TEST_F(ForestTest, MergesTheLayersAboveARebuildBeforeOrAfterItFinishes) {
   }
 }
 
+TEST_F(ForestTest, AppliesABatchOfDeltasLikeSingleOnes) {
+  PutPath(2000);
+  RunDueJobs();
+  Forest replica(forest->GetView());
+  std::mt19937_64 random(1);
+  std::vector<std::string> payloads;
+  std::vector<std::shared_ptr<const ForestView>> views;
+  for (uint64_t index = 0; index < 40; ++index) {
+    std::vector<Update> updates;
+    for (uint64_t count = index % 3 * 4; count > 0; --count) {
+      updates.push_back(Update::MakeDelete(LinkId(random() % 2000)));
+      updates.push_back(Update::MakePut(
+          MakeLink(1900 + random() % 200, random() % 2100, random() % 2100, random() % 20)));
+    }
+    payloads.push_back(PlanEpoch(updates));
+    forest->ApplyDelta(payloads.back(), Version(2001 + index));
+    views.push_back(forest->GetView());
+  }
+  std::vector<Forest::EncodedDelta> deltas;
+  deltas.reserve(payloads.size());
+  for (const std::string& payload : payloads) {
+    deltas.push_back({payload, Version(2001 + deltas.size())});
+  }
+  std::vector<Query> queries;
+  std::vector<SiteId> sites;
+  for (uint64_t site = 0; site < 2100; ++site) {
+    queries.emplace_back(PathMaxQuery{SiteId(site), SiteId((site + 30) % 2100)});
+    sites.emplace_back(site);
+  }
+  std::vector<std::shared_ptr<const ForestView>> batch_views;
+  replica.ApplyDeltas(deltas, [&](const AppliedDelta&, auto view) { batch_views.push_back(view); });
+  ASSERT_EQ(batch_views.size(), views.size());
+  EXPECT_FALSE(batch_views[20]->IsIndexed());
+  for (size_t index = 0; index < views.size(); ++index) {
+    ASSERT_EQ(batch_views[index]->GetTourHash(), views[index]->GetTourHash());
+    ASSERT_EQ(batch_views[index]->GetPositions(sites), views[index]->GetPositions(sites));
+    ASSERT_EQ(batch_views[index]->AnswerQueries(queries).results,
+              views[index]->AnswerQueries(queries).results);
+  }
+  EXPECT_EQ(ReadSortedLinks(*replica.GetView()), model.tree());
+}
+
 TEST_F(ForestTest, RebuildsEarlierWhenIdle) {
   PutPath(400);
   forest = Forest::Build(model.tree(), Epoch(1), forest->GetView()->GetVersion());

@@ -16,8 +16,11 @@ constexpr Duration kSpliceRetentionTimeout = std::chrono::seconds(60);
 constexpr size_t kMaxProposalCount = 2;
 // A delta takes three jobs in sequence. On a busy machine their scheduling takes longer than small
 // epochs take to commit, so a replica that is behind applies several small deltas in one job.
-constexpr size_t kReplayBatchSize = 8;
-constexpr size_t kMaxBatchedDeltaBytes = 64 << 10;
+// That also saves their path indexes.
+constexpr size_t kMinReplayBatchSize = 8;
+constexpr size_t kMaxReplayBatchSize = 64;
+constexpr size_t kMaxBatchedDeltaBytes = 256 << 10;
+constexpr size_t kMaxReplayBatchBytes = kMinReplayBatchSize * kMaxBatchedDeltaBytes;
 
 std::vector<Link> GetTreeLinks(const ForestView& view) {
   std::vector<Link> links;
@@ -151,7 +154,9 @@ void DeltaPipeline::StartNextDelta() {
   }
   proposals_.erase(proposals_.begin(), proposals_.upper_bound(epoch));
   if (!state_.pending) return;
-  if (CanReplayBatch()) return ReplayBatch();
+  if (const size_t count = CountBatchableDeltas(); count >= kMinReplayBatchSize) {
+    return ReplayBatch(count);
+  }
   state_.pending->delta->payload == kTourResetDelta ? ResetTour() : ApplyPendingDelta();
 }
 
@@ -176,33 +181,43 @@ void DeltaPipeline::ApplyPendingDelta() {
                         is_replaying_, encode_epoch);
 }
 
-bool DeltaPipeline::CanReplayBatch() const {
-  return committed_deltas_.size() >= kReplayBatchSize &&
-         std::ranges::all_of(committed_deltas_ | std::views::take(kReplayBatchSize),
-                             [](const auto& delta) {
-                               return delta->payload != kTourResetDelta &&
-                                      delta->payload.size() <= kMaxBatchedDeltaBytes;
-                             });
+size_t DeltaPipeline::CountBatchableDeltas() const {
+  size_t count = 0;
+  size_t byte_count = 0;
+  for (const auto& delta : committed_deltas_ | std::views::take(kMaxReplayBatchSize)) {
+    byte_count += delta->payload.size();
+    if (delta->payload == kTourResetDelta || delta->payload.size() > kMaxBatchedDeltaBytes ||
+        byte_count > kMaxReplayBatchBytes) {
+      break;
+    }
+    ++count;
+  }
+  return count;
 }
 
 // The first epoch stays pending, without a view, until all are published.
-void DeltaPipeline::ReplayBatch() {
+void DeltaPipeline::ReplayBatch(size_t delta_count) {
   struct Batch {
     std::vector<PendingEpoch> epochs;
     size_t tree_change_count = 0;
   };
   const auto batch = std::make_shared<Batch>();
-  for (const auto& delta : committed_deltas_ | std::views::take(kReplayBatchSize)) {
+  for (const auto& delta : committed_deltas_ | std::views::take(delta_count)) {
     batch->epochs.push_back({.delta = delta, .is_committed = true});
   }
   forest_->ModifyForest(
       [&runtime = runtime_, batch](Forest& forest) {
-        for (PendingEpoch& epoch : batch->epochs) {
-          const AppliedDelta applied = ApplyDelta(runtime, *epoch.delta, forest);
-          epoch.view = forest.GetView();
-          epoch.encoded = EncodeEpoch(&applied.splice, applied.change);
-          batch->tree_change_count += CountTreeChanges(applied);
+        std::vector<Forest::EncodedDelta> deltas;
+        for (const PendingEpoch& epoch : batch->epochs) {
+          deltas.push_back({epoch.delta->payload, epoch.delta->version});
         }
+        auto epoch = batch->epochs.begin();
+        forest.ApplyDeltas(deltas, [&](const AppliedDelta& applied, auto view) {
+          runtime.RecordComputation(Computation::kTreeChange, CountTreeChanges(applied));
+          epoch->view = std::move(view);
+          (epoch++)->encoded = EncodeEpoch(&applied.splice, applied.change);
+          batch->tree_change_count += CountTreeChanges(applied);
+        });
       },
       is_replaying_,
       [this, batch, start_time = runtime_.GetTime()] {

@@ -56,8 +56,9 @@ class DeltaPipeline {
   void ResolvePendingEpoch();
   void StartNextDelta();
   void ApplyPendingDelta();
-  bool CanReplayBatch() const;
-  void ReplayBatch();
+  // The first committed deltas that fit one job.
+  size_t CountBatchableDeltas() const;
+  void ReplayBatch(size_t delta_count);
   void RecordApplyTime(uint64_t change_count, Duration duration);
   void ResetTour();
   void FinishPendingEpoch(EncodedEpoch encoded);
