@@ -77,7 +77,7 @@ EpochInput DrawEpoch(const Options& options, std::mt19937_64& random) {
 
 // Returns the delta.
 std::string RunEpoch(const EpochInput& epoch, Forest& forest, JobRunner& jobs,
-              std::map<std::string, Timer>& timers) {
+                     std::map<std::string, Timer>& timers) {
   double epoch_ms = 0;
   const auto measure_stage = [&](const std::string& name, const auto& function) {
     epoch_ms += timers[name].MeasureMilliseconds(function, CLOCK_MONOTONIC);
@@ -117,7 +117,8 @@ void MeasureRestart(std::vector<std::string> blocks, std::span<const std::string
   std::map<std::string, Timer> job_timers;
   for (size_t first = 0; first < payloads.size(); first += batch_size) {
     std::vector<Forest::EncodedDelta> deltas;
-    for (const std::string& payload : payloads | std::views::drop(first) | std::views::take(batch_size)) {
+    for (const std::string& payload :
+         payloads | std::views::drop(first) | std::views::take(batch_size)) {
       deltas.push_back({payload, Version()});
     }
     const auto replay_batch = [&] {
@@ -172,7 +173,8 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--duration", options.duration_s, "In seconds")->check(CLI::PositiveNumber);
   app.add_option("--replay-batch", options.replay_batch_size,
- "Also time a restart that replays the deltas in batches of this size; the peak then includes a checkpoint");
+                 "Also time a restart that replays the deltas in batches of this size; the peak "
+                 "then includes a checkpoint");
   CLI11_PARSE(app, argc, argv);
   spantree::ConfigureMalloc();
   spantree::SetComputeThreadCount(options.thread_count);

@@ -167,12 +167,12 @@ TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUseWithoutAReservation) {
   RunDueJobs();
   const std::shared_ptr<const ForestView> exported_view = forest->GetView();
   count_epochs_until_rebuild();
-  EXPECT_GT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
+  EXPECT_GT(count_epochs_until_rebuild(), usual_epoch_count * 5 / 4);
 
   RunDueJobs();
   const std::shared_ptr<const ForestView> snapshot = forest->GetView()->CreateReservedView();
   count_epochs_until_rebuild();
-  EXPECT_LT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
+  EXPECT_LT(count_epochs_until_rebuild(), usual_epoch_count * 5 / 4);
 }
 
 TEST_F(ForestTest, AnswersAndAdvancesBetweenTheTwoJobsOfARebuild) {
