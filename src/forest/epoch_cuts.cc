@@ -133,6 +133,7 @@ std::vector<CrossingLink> SortDearerLinks(std::span<const TreeLink> dearer_links
 }  // namespace
 
 EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates) {
+  const StageThreadLimit limit(updates.size());
   ChangedTreeLinks changed = FindChangedTreeLinks(forest.lookup_tree(), updates);
   CutVirtualLinks(forest.lookup_tree(), changed.cut_links);
   EpochCuts cuts = {.links = std::move(changed.cut_links),

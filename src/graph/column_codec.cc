@@ -6,10 +6,13 @@
 #include <vector>
 
 #include "graph/check.h"
-#include "graph/parallel_for.h"
+#include "graph/parallel_algorithms.h"
 
 namespace spantree {
 namespace {
+
+// Waking a thread takes about as long as coding a few chunks.
+constexpr size_t kMinElementsPerThread = 4 * kColumnChunkSize;
 
 // Zeros after the last value, so that each field is read by one 64-bit load.
 constexpr size_t kPaddingBytes = sizeof(uint64_t);
@@ -147,6 +150,7 @@ void ColumnWriter::WriteChunks(
     size_t count, const std::function<void(size_t, size_t, ColumnWriter&)>& write_chunk) {
   if (count <= kColumnChunkSize) return write_chunk(0, count, *this);
   std::vector<std::string> chunks((count - 1) / kColumnChunkSize + 1);
+  const ComputeThreadLimit limit(IndexRanges(count, kMinElementsPerThread).size());
   RunRangesInParallel(count, kColumnChunkSize, [&](size_t begin, size_t end) {
     ColumnWriter writer;
     write_chunk(begin, end, writer);
@@ -215,6 +219,7 @@ void ColumnReader::ReadChunks(
   const size_t first_byte = (bit_count_ + 7) / 8;
   bit_count_ = 8 * (first_byte + offsets.back());
   CheckBounds();
+  const ComputeThreadLimit limit(IndexRanges(count, kMinElementsPerThread).size());
   RunRangesInParallel(count, chunk_size_, [&](size_t begin, size_t end) {
     const size_t chunk = begin / chunk_size_;
     // The bytes after a chunk serve as its padding.
