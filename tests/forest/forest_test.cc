@@ -271,7 +271,8 @@ TEST_F(ForestTest, AppliesABatchOfDeltasLikeSingleOnes) {
     sites.emplace_back(site);
   }
   std::vector<std::shared_ptr<const ForestView>> batch_views;
-  replica.ApplyDeltas(deltas, [&](const AppliedDelta&, auto view) { batch_views.push_back(view); });
+  replica.ApplyDeltas(deltas,
+                      [&](const AppliedDelta&, const auto& view) { batch_views.push_back(view); });
   ASSERT_EQ(batch_views.size(), views.size());
   EXPECT_FALSE(batch_views[20]->IsIndexed());
   for (size_t index = 0; index < views.size(); ++index) {

@@ -17,10 +17,11 @@ constexpr size_t kMaxProposalCount = 2;
 // A delta takes three jobs in sequence. On a busy machine their scheduling takes longer than small
 // epochs take to commit, so a replica that is behind applies several small deltas in one job.
 // That also saves their path indexes.
-constexpr size_t kMinReplayBatchSize = 8;
+constexpr size_t kMinReplayQueueLength = 8;
 constexpr size_t kMaxReplayBatchSize = 64;
-constexpr size_t kMaxBatchedDeltaBytes = 256 << 10;
-constexpr size_t kMaxReplayBatchBytes = kMinReplayBatchSize * kMaxBatchedDeltaBytes;
+// The node's memory is checked only between batches, so their deltas' bytes follow the site count.
+constexpr size_t kMinReplayBatchBytes = 96 << 10;
+constexpr size_t kSitesPerReplayBatchByte = 16;
 
 std::vector<Link> GetTreeLinks(const ForestView& view) {
   std::vector<Link> links;
@@ -154,7 +155,7 @@ void DeltaPipeline::StartNextDelta() {
   }
   proposals_.erase(proposals_.begin(), proposals_.upper_bound(epoch));
   if (!state_.pending) return;
-  if (const size_t count = CountBatchableDeltas(); count >= kMinReplayBatchSize) {
+  if (const size_t count = CountBatchableDeltas(); count > 1) {
     return ReplayBatch(count);
   }
   state_.pending->delta->payload == kTourResetDelta ? ResetTour() : ApplyPendingDelta();
@@ -182,14 +183,14 @@ void DeltaPipeline::ApplyPendingDelta() {
 }
 
 size_t DeltaPipeline::CountBatchableDeltas() const {
+  if (committed_deltas_.size() < kMinReplayQueueLength) return 0;
+  const size_t max_bytes = std::max<size_t>(
+      kMinReplayBatchBytes, state_.view->GetSummary().site_count / kSitesPerReplayBatchByte);
   size_t count = 0;
   size_t byte_count = 0;
   for (const auto& delta : committed_deltas_ | std::views::take(kMaxReplayBatchSize)) {
     byte_count += delta->payload.size();
-    if (delta->payload == kTourResetDelta || delta->payload.size() > kMaxBatchedDeltaBytes ||
-        byte_count > kMaxReplayBatchBytes) {
-      break;
-    }
+    if (delta->payload == kTourResetDelta || byte_count > max_bytes) break;
     ++count;
   }
   return count;
