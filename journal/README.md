@@ -37,6 +37,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [layer-merges](layer-merges.md): Cheaper merges
 - [rebuild-stalls](rebuild-stalls.md): Lag during a base rebuild at 40M sites
 - [forest-memory](forest-memory.md): Peak bytes per site
+- [forest-tail](forest-tail.md): Small epochs on one thread, and the replay after a restart
 - [chunked-forest](chunked-forest.md): Why copy-on-write chunks did not replace the layers
 
 ## Shards

@@ -1,6 +1,6 @@
 # The forest's peak memory
 
-The target is 128 bytes per site for the whole process. It is missed.
+The target is 128 bytes per site for the whole process. The last section has today's design; the others led to it.
 
 ## Where the bytes are
 
@@ -88,3 +88,40 @@ The figures start from a base of 73 bytes.
 
 Reaching the target seems to need a single mutable structure, and with it another way to give reads a
 snapshot.
+
+## A rebuild in two jobs
+
+That conclusion was wrong. The new base has the same tour as the old base with its layers, so the old path index and those layers can answer its path queries. They need
+only the link keys of the old nodes. A rebuild therefore installs the new nodes and directories first, frees the old ones, and then builds the index.
+
+| Bytes per site, calculated from the arrays | Before | After |
+|---|---|---|
+| Nodes and directories | 46 | 46, with the link keys in their own array |
+| Path index | 21 | 12: a cluster of level 0 has two offsets in 4 bytes, and reads its cost from the keys |
+| Temporary positions during the merge | 4 | Per batch |
+| Peak without layers | 2 x 67 + 12 for the index's build = 146 | First job: 58 + 46 + 2 = 106. Second job: 46 + 17 + 12 + 24 = 99. |
+
+By the same arithmetic, the smaller index alone would give 117, and the two jobs alone 115. They were measured only together, with a limit of 0.1 layer entries per site instead of 0.12.
+
+| Peak bytes per site | Before | After |
+|---|---|---|
+| `stall_benchmark`, 40M sites, 50,000 tree hits/s; three runs | 144 to 145 | 116 to 120 |
+| The same in overload | 177 to 189 | 141 |
+| `forest_benchmark`, 5M sites, epochs of 100,000; one run | 244 | 168 to 194 |
+
+[forest-tail.md](forest-tail.md) has the cost in rate. In overload the layers hold up to 0.15 entries per site at about 130 bytes each, half of them for the two splices.
+
+Rejected on paper: directories with 13 ids per bucket instead of 11 save 3.6 bytes, but a third of the lookups of absent ids would need a second bucket.
+
+## The import
+
+On 12 nodes a forest peaked at 221 bytes per site during an import in three runs. A local node of 5M sites had half of its 260 bytes in `malloc`'s heap: the queue of encoded puts,
+the feed, and 8 MB in the arena of each of 62 pool threads.
+
+| Change | `bulk_benchmark`, 5M sites, 8 threads, load average 45 to 80 |
+|---|---|
+| The merge marks the selected links, and frees the batch before it allocates the next forest. The site table has 18 to 24 bytes per site instead of 21 to 32. | Peak 112 to 90; adding took longer |
+| The site table has 21 to 28 bytes, and a step adds 65,536 puts per thread instead of 30,000 in all | Peak 104, of which 7 are the step's. Adding: 2.07 and 1.94 s before both rows, 0.87 and 0.85 after. |
+| A job takes only the records that fill the batch. A backlog had doubled it, and the growing array was copied. | The benchmark has no backlog |
+
+A later run also holds the committed forest, 59 bytes per site.

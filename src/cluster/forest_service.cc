@@ -60,9 +60,9 @@ void ForestService::StopReplica() {
 bool ForestService::ReserveSites(uint64_t site_count) {
   if (site_count <= reserved_site_count_ || !IsLargerNodeServing()) return true;
   // The surplus covers the next read of the log, and saves a measurement in most epochs.
-  const uint64_t surplus_count = runtime().GetMemoryLimitBytes() / 64 / kMemoryBytesPerSite;
+  const uint64_t surplus_count = runtime().GetMemoryLimitBytes() / 64 / kMemoryBytesPerNewSite;
   if (runtime().GetMemoryAccount()->CanHoldArrays(
-          ServiceKind::kForest, (site_count + surplus_count) * kMemoryBytesPerSite)) {
+          ServiceKind::kForest, (site_count + surplus_count) * kMemoryBytesPerNewSite)) {
     reserved_site_count_ = site_count + surplus_count;
     return true;
   }
@@ -210,7 +210,7 @@ void ForestService::LimitSiteCount(wire::ServiceReport& report) const {
       options().max_site_count - std::min(options().max_site_count, site_count);
   if (free_count == 0) report.set_is_memory_full(true);
   report.set_free_memory_bytes(
-      std::min(report.free_memory_bytes(), free_count * kMemoryBytesPerSite));
+      std::min(report.free_memory_bytes(), free_count * kMemoryBytesPerNewSite));
 }
 
 void ForestService::FillReport(wire::ServiceReport& report) {

@@ -21,8 +21,16 @@ TEST(SizingTest, AgreesWithTheMeasuredClusters) {
   const NodeGroup shard = SizeCluster({40'000'000, 408'000'000, 8, uint64_t{32} << 30, 64})[1];
   EXPECT_GT(shard.memory_bytes * 9 / 10, uint64_t{2'400'000'000} * 4 / 3);
   const NodeGroup forest = SizeCluster({40'000'000, 400'000'000}).back();
-  EXPECT_GT(forest.memory_bytes, uint64_t{10} << 30);
-  EXPECT_LT(forest.memory_bytes, uint64_t{16} << 30);
+  // An import into an existing forest takes up to 190 bytes per site.
+  EXPECT_GT(forest.memory_bytes * 9 / 10, uint64_t{40'000'000} * 190);
+  EXPECT_LT(forest.memory_bytes, uint64_t{10} << 30);
+}
+
+TEST(SizingTest, NationalGraphFitsNodesOf32Gibibytes) {
+  const SizingRequest request{115'000'000, 1'150'000'000, 8, uint64_t{32} << 30, 32};
+  for (const NodeGroup& group : SizeCluster(request)) {
+    EXPECT_LE(group.memory_bytes, uint64_t{26} << 30);
+  }
 }
 
 TEST(SizingTest, FullGraphFitsEightNodesOf32Gibibytes) {

@@ -332,7 +332,7 @@ TEST(BulkRunTest, RunsAheadOfAPausedReplicaOnlyAsFarAsItsMemoryAllows) {
     std::optional<wire::ErrorCode> error;
     while (!error && put_count < 1000) error = try_next_put();
     EXPECT_EQ(error, wire::OVERLOADED);
-    EXPECT_LE(put_count * (node == 1 ? 2 * kMemoryBytesPerSite : kMemoryBytesPerLink), 44'000);
+    EXPECT_LE(put_count * (node == 1 ? 2 * kMemoryBytesPerNewSite : kMemoryBytesPerLink), 44'000);
 
     scenario.GetMachine(node).SetMemoryUtilization(0.5);
     scenario.GetMachine(node).Resume();

@@ -31,7 +31,7 @@ std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
   VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {
     for (const NodeId node : replicas.nodes()) {
       bytes_per_put[node] += service == ServiceKind::kForest
-                                 ? 2.0 * kMemoryBytesPerSite + extra_forest_bytes
+                                 ? 2.0 * kMemoryBytesPerNewSite + extra_forest_bytes
                                  : 1.0 * kMemoryBytesPerLink / placement.slots_size();
     }
   });

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kProcessMemoryBytes = 256 << 20;
 constexpr uint64_t kLogMemoryBytes = 256 << 20;
-// With slack for the history, and for the layers that accumulate under overload.
+// With slack for the history, and for the queue of an import into an existing forest.
 constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerSite + 56;
 // The checkpoint and its successor.
 constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;

@@ -11,7 +11,9 @@
 namespace spantree {
 
 // What a replica reports as its memory, which a node must have free to receive it.
-inline constexpr uint64_t kMemoryBytesPerSite = 200;  // Without the history.
+inline constexpr uint64_t kMemoryBytesPerSite = 150;  // Without the history.
+// A site that a put adds is in a layer, and during the next rebuild also in the base.
+inline constexpr uint64_t kMemoryBytesPerNewSite = 200;
 inline constexpr uint64_t kMemoryBytesPerLink = 100;
 // The large arrays of an indexed link store with its pending splices, and what its compaction adds.
 inline constexpr uint64_t kArrayBytesPerLink = 74;
@@ -21,7 +23,7 @@ inline constexpr uint64_t kCheckpointBytesPerSite = 64;
 inline constexpr uint64_t kEpochBytesPerPut = 600;
 // What a node with all roles needs for the largest request of such puts.
 inline constexpr uint64_t kMaxRequestMemoryBytes =
-    kMaxUpdatesPerRequest * (kEpochBytesPerPut + 2 * kMemoryBytesPerSite + kMemoryBytesPerLink);
+    kMaxUpdatesPerRequest * (kEpochBytesPerPut + 2 * kMemoryBytesPerNewSite + kMemoryBytesPerLink);
 
 // Updates other than puts are never refused for memory, so what they need follows a node's limit.
 // These bound the default history, the log's cached end, and the reserve for an epoch.
