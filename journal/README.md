@@ -25,6 +25,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [what-if](what-if.md): Scenarios as uncommitted attempts, the tree of relays, and swaps in the feed
 - [slot-queries](slot-queries.md): Link details, tolerances and no-ops at one version
 - [query-service](query-service.md): Reads on their own service, and link exports
+- [subtree-sums](subtree-sums.md): Subtree costs, the heaviest links and components, without work per epoch
 - [cost-key](cost-key.md): An exact decimal cost in 64 bits
 
 ## Forest

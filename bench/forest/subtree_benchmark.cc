@@ -20,10 +20,11 @@ namespace {
 
 struct Options {
   uint64_t site_count = 40'000'000;
-  size_t puts_per_epoch = 200;
+  size_t puts_per_epoch = 400;
   size_t epoch_count = 3000;
   size_t epochs_per_query = 10;
   size_t thread_count = 4;
+  bool has_random_links = false;
 };
 
 class Benchmark {
@@ -48,7 +49,9 @@ class Benchmark {
 
   // To the next site of its row or its column. The grid wraps around.
   Link MakeLink(SiteId site, bool is_vertical) {
-    const uint64_t neighbor = (site.value + (is_vertical ? width_ : 1)) % (width_ * width_);
+    const uint64_t grid_distance = is_vertical ? width_ : 1;
+    const uint64_t distance = options_.has_random_links ? 1 + DrawSite().value / 2 : grid_distance;
+    const uint64_t neighbor = (site.value + distance) % (width_ * width_);
     return {LinkId(random_()), site, SiteId(neighbor),
             Cost::FromDecimal(static_cast<int64_t>(1 + random_() % 100'000'000), -2)};
   }
@@ -192,6 +195,8 @@ int main(int argc, char** argv) {
   app.add_option("--epochs", options.epoch_count)->check(CLI::Range(3, 1'000'000'000));
   app.add_option("--epochs-per-query", options.epochs_per_query)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "For building and compaction");
+  app.add_flag("--random-links", options.has_random_links,
+               "Links join random sites, not neighbors");
   CLI11_PARSE(app, argc, argv);
   spantree::ConfigureMalloc();
   spantree::SetComputeThreadCount(options.thread_count);
