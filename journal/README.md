@@ -23,6 +23,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [idle-latency](idle-latency.md): One update in an idle cluster
 - [read-leases](read-leases.md): How a replica that is behind stops answering
 - [what-if](what-if.md): Scenarios as uncommitted attempts, the tree of relays, and swaps in the feed
+- [tree-snapshots](tree-snapshots.md): Pinned views on all replicas, their repair and memory, and diffs
 - [slot-queries](slot-queries.md): Link details, tolerances and no-ops at one version
 - [query-service](query-service.md): Reads on their own service, and link exports
 - [subtree-sums](subtree-sums.md): Subtree costs, the heaviest links and components, without work per epoch
