@@ -8,7 +8,7 @@
 namespace spantree {
 namespace {
 
-// The guaranteed shares of all uses fit into half of the default margin above the threshold.
+// The guaranteed shares of all uses fit into the default margin above the threshold.
 constexpr uint64_t kLimitBytesPerGuaranteedByte = 64;
 // One reservation leaves most of the share to the others.
 constexpr uint64_t kMinGuaranteedReservationCount = 4;

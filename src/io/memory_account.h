@@ -31,7 +31,8 @@ enum class ServiceKind : uint8_t;
 
 enum class MemoryUse : uint8_t {
   kWrite,     // A write in progress: its body, and its parsed and encoded updates.
-  kRead,      // A read in progress: its body, working memory and response.
+  kRead,      // A read in progress, in the HTTP server: its body, results and response.
+  kQuery,     // The same in the query service. One read may need an overdraft of both at once.
   kSnapshot,  // State that outlives a request. Puts cannot take its unallocated bytes.
 };
 inline constexpr size_t kMemoryUseCount = static_cast<size_t>(MemoryUse::kSnapshot) + 1;

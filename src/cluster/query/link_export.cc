@@ -10,6 +10,7 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMaxActiveSlotCount = 64;
+constexpr uint64_t kExportsPerBudget = 8;
 constexpr Duration kPageTimeout = std::chrono::seconds(20);
 constexpr Duration kRenewalInterval = kLinkExportLease / 8;
 
@@ -26,7 +27,7 @@ LinkExport::LinkExport(QueryContext& context, SlotClient& client,
     readers_[Slot(replica.slot())].replicas.push_back(replica);
   }
   active_slot_count_ = std::clamp<size_t>(
-      context_.budgets.export_page_bytes / QueryBudgets::kFullNodeDivisor / page_bytes_, 1,
+      context_.budgets.export_page_bytes / kExportsPerBudget / page_bytes_, 1,
       std::min(readers_.size(), kMaxActiveSlotCount));
   StartPass();
   ScheduleRenewal(0);

@@ -20,13 +20,15 @@ void LinkExportServer::OpenExport(const Caller& caller, const wire::PinnedSnapsh
   });
   uint64_t byte_count = links->GetMaxBytes();
   for (const auto& [id, opened] : exports_) byte_count += opened.links->GetMaxBytes();
-  if (!exports_.empty() && !context_.FitsBudget(byte_count, context_.budgets.export_page_bytes)) {
+  MemoryReservation reservation = context_.MakeReservation();
+  const bool has_memory = byte_count <= context_.budgets.export_page_bytes && !reservation.TryResize(links->GetMaxBytes());
+  if (!exports_.empty() && !has_memory) {
     return context_.SendAnswer(
         caller,
         Error{wire::OVERLOADED, fmt::format("node {} is already serving {} link exports",
                                             context_.runtime.GetAddress().node, exports_.size())});
   }
-  exports_[export_id] = {.links = std::move(links), .waiting_caller = caller};
+  exports_.emplace(export_id, OpenedExport{std::move(links), std::move(reservation), caller});
   ScheduleExpiry(export_id);
   SendPage(export_id, /*may_be_empty=*/false);
 }

@@ -19,6 +19,7 @@ class LinkExportServer {
  private:
   struct OpenedExport {
     std::unique_ptr<LinkExport> links;
+    MemoryReservation reservation;
     std::optional<Caller> waiting_caller;
     wire::ForestRequest::ExportCursor cursor;  // Of its request; the offset counts links.
     TimePoint use_time;

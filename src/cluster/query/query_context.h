@@ -9,11 +9,8 @@
 namespace spantree {
 
 // The memory that reads may hold on one node (docs/limits.md). Each budget admits one request of
-// any size.
+// any size. Further ones also need a reservation in the MemoryAccount.
 struct QueryBudgets {
-  // A full node grants this fraction of a budget, from the margin above its memory threshold.
-  static constexpr uint64_t kFullNodeDivisor = 8;
-
   explicit QueryBudgets(uint64_t memory_limit_bytes)
       : waiting_request_bytes(memory_limit_bytes / 64),
         export_page_bytes(memory_limit_bytes / 16),
@@ -51,18 +48,8 @@ struct QueryContext {
     runtime.Send({destination, ServiceKind::kQuery}, std::move(message));
   }
 
-  // What is left after the services' reserves until the node refuses puts. It reads a file.
-  int64_t MeasureFreeBytes() const {
-    const MemoryAccount& account = *runtime.GetMemoryAccount();
-    const uint64_t max_bytes = account.threshold_bytes();
-    return static_cast<int64_t>(max_bytes - account.MeasureRequiredBytes(max_bytes));
-  }
   bool IsMemoryFull() const { return runtime.GetMemoryAccount()->IsFull(); }
-  // Readers may not take the memory that is reserved for rebuilds and epochs.
-  bool FitsBudget(uint64_t byte_count, uint64_t budget_bytes) const {
-    return byte_count <= budget_bytes / QueryBudgets::kFullNodeDivisor ||
-           (byte_count <= budget_bytes && std::cmp_less_equal(byte_count, MeasureFreeBytes()));
-  }
+  MemoryReservation MakeReservation() const { return {runtime.GetMemoryAccount(), MemoryUse::kQuery}; }
 
   // Runs compute() on `lane`, then consume(result) on the service's thread.
   template <class Compute, class Consume>

@@ -196,7 +196,7 @@ void ForestReadServer::StartExport(const Caller& caller, const SharedView& view,
   }
   if (!cursor.has_component_max_cost()) return SendExportPage(caller, {view}, cursor);
   const auto memory =
-      std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kRead);
+      std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kQuery);
   if (auto error = memory->TryResize(SiteComponents::EstimateBytes(*view))) {
     if (!exports_.empty()) EvictLongestIdleExport();
     return context_.SendAnswer(caller, *std::move(error));

@@ -58,9 +58,11 @@ void SlotServer::FinishPin(const wire::SlotRequest& request, Slot slot, uint64_t
     // One query may exceed the budget.
     if (other.snapshot && other_key.first != key.first) byte_count += other.snapshot->byte_count();
   }
+  MemoryReservation reservation = context_.MakeReservation();
+  const bool has_memory = snapshot && byte_count <= context_.budgets.snapshot_bytes && !reservation.TryResize(snapshot->byte_count());
   if (!snapshot) {
     RefuseRequest(entry->second.route, slot, wire::UNAVAILABLE, "the replica is loading");
-  } else if (!context_.FitsBudget(byte_count, context_.budgets.snapshot_bytes)) {
+  } else if (byte_count > 0 && !has_memory) {
     RefuseRequest(entry->second.route, slot, wire::OVERLOADED,
                   fmt::format("other queries hold {} bytes of snapshots", byte_count));
   } else {
@@ -72,6 +74,7 @@ void SlotServer::FinishPin(const wire::SlotRequest& request, Slot slot, uint64_t
                                  .run(*snapshot, request.shared_input(), input, context_.runtime);
     }
     entry->second.snapshot = std::move(snapshot);
+    entry->second.reservation = std::move(reservation);
     return ReportPin(entry->second);
   }
   pinned_slots_.erase(entry);

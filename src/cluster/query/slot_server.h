@@ -27,6 +27,7 @@ class SlotServer {
     ReplyRoute route;                        // Of the latest PIN.
     std::shared_ptr<SlotSnapshot> snapshot;  // Null until the shard service has taken it.
     std::string output;  // Of the task that came with the first PIN, if that has run.
+    std::optional<MemoryReservation> reservation;  // For `snapshot`.
   };
 
   void PinSlots(const ReplyRoute& route, const wire::SlotRequest& request);

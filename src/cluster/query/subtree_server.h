@@ -44,7 +44,7 @@ class SubtreeServer {
   std::deque<PendingRequest> waiting_requests_;
   bool is_computing_ = false;  // The lane then has the only access to calculator_.
   std::shared_ptr<SubtreeCalculator> calculator_ = std::make_shared<SubtreeCalculator>();
-  MemoryReservation memory_{context_.runtime.GetMemoryAccount(), MemoryUse::kRead};
+  MemoryReservation memory_{context_.runtime.GetMemoryAccount(), MemoryUse::kQuery};
   std::optional<TimePoint> last_request_time_;  // Set while index updates are scheduled.
 };
 

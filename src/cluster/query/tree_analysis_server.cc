@@ -94,7 +94,7 @@ void TreeAnalysisServer::ComputeOnPathLane(
         caller, context_.MakeOverloadError(fmt::format("{} pending paths", path_count)));
   }
   const auto memory =
-      std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kRead);
+      std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kQuery);
   // A short path takes under 1 MB, and only one is computed at a time.
   if (auto error = memory->TryResize(is_short ? 0 : max_link_count * kBytesPerLink)) {
     return context_.SendAnswer(caller, *std::move(error));
