@@ -26,9 +26,9 @@ LinkExport::LinkExport(QueryContext& context, SlotClient& client,
   for (const wire::SlotReply::Replica& replica : snapshots.replicas()) {
     readers_[Slot(replica.slot())].replicas.push_back(replica);
   }
-  active_slot_count_ = std::clamp<size_t>(
-      context_.budgets.export_page_bytes / kExportsPerBudget / page_bytes_, 1,
-      std::min(readers_.size(), kMaxActiveSlotCount));
+  active_slot_count_ =
+      std::clamp<size_t>(context_.budgets.export_page_bytes / kExportsPerBudget / page_bytes_, 1,
+                         std::min(readers_.size(), kMaxActiveSlotCount));
   StartPass();
   ScheduleRenewal(0);
 }

@@ -21,7 +21,8 @@ void LinkExportServer::OpenExport(const Caller& caller, const wire::PinnedSnapsh
   uint64_t byte_count = links->GetMaxBytes();
   for (const auto& [id, opened] : exports_) byte_count += opened.links->GetMaxBytes();
   MemoryReservation reservation = context_.MakeReservation();
-  const bool has_memory = byte_count <= context_.budgets.export_page_bytes && !reservation.TryResize(links->GetMaxBytes());
+  const bool has_memory = byte_count <= context_.budgets.export_page_bytes &&
+                          !reservation.TryResize(links->GetMaxBytes());
   if (!exports_.empty() && !has_memory) {
     return context_.SendAnswer(
         caller,

@@ -49,7 +49,9 @@ struct QueryContext {
   }
 
   bool IsMemoryFull() const { return runtime.GetMemoryAccount()->IsFull(); }
-  MemoryReservation MakeReservation() const { return {runtime.GetMemoryAccount(), MemoryUse::kQuery}; }
+  MemoryReservation MakeReservation() const {
+    return {runtime.GetMemoryAccount(), MemoryUse::kQuery};
+  }
 
   // Runs compute() on `lane`, then consume(result) on the service's thread.
   template <class Compute, class Consume>

@@ -59,7 +59,8 @@ void SlotServer::FinishPin(const wire::SlotRequest& request, Slot slot, uint64_t
     if (other.snapshot && other_key.first != key.first) byte_count += other.snapshot->byte_count();
   }
   MemoryReservation reservation = context_.MakeReservation();
-  const bool has_memory = snapshot && byte_count <= context_.budgets.snapshot_bytes && !reservation.TryResize(snapshot->byte_count());
+  const bool has_memory = snapshot && byte_count <= context_.budgets.snapshot_bytes &&
+                          !reservation.TryResize(snapshot->byte_count());
   if (!snapshot) {
     RefuseRequest(entry->second.route, slot, wire::UNAVAILABLE, "the replica is loading");
   } else if (byte_count > 0 && !has_memory) {
