@@ -15,7 +15,6 @@
 namespace spantree {
 namespace {
 
-constexpr int kTrimThresholdBytes = 256 << 20;
 // Only freeing a chunk of 64 KiB or more makes glibc consider trimming its arena.
 constexpr size_t kTrimmingChunkBytes = 96 << 10;
 constexpr size_t kArrayBytesPerUntrimmedByte = 32;
@@ -23,6 +22,7 @@ constexpr size_t kArrayBytesPerUntrimmedByte = 32;
 struct ArenaRegistry {
   std::mutex mutex;
   std::vector<void*> chunks;  // One from each registered thread.
+  std::atomic<bool> retains_free_pages = true;
 };
 
 ArenaRegistry& GetArenaRegistry() {
@@ -31,15 +31,28 @@ ArenaRegistry& GetArenaRegistry() {
   return *registry;
 }
 
+void SetThresholds(bool retains_free_pages) {
+  mallopt(M_MMAP_THRESHOLD, retains_free_pages ? 32 << 20 : 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, retains_free_pages ? 256 << 20 : 2 << 20);
+}
+
 }  // namespace
 
 void ConfigureMalloc() {
   // Each large epoch frees and reallocates the same temporary arrays. By default glibc returns them
   // to the kernel in between (journal/large-epochs.md).
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
+  SetThresholds(/*retains_free_pages=*/true);
   // Each arena keeps its own peak, and one core has no lock contention to avoid.
   if (GetCoreCount() == 1) mallopt(M_ARENA_MAX, 1);
+}
+
+void SetMallocRetention(bool retains_free_pages) {
+  ArenaRegistry& registry = GetArenaRegistry();
+  // A trim holds the mutex for milliseconds.
+  if (registry.retains_free_pages == retains_free_pages) return;
+  const std::scoped_lock lock(registry.mutex);
+  registry.retains_free_pages = retains_free_pages;
+  SetThresholds(retains_free_pages);
 }
 
 void RegisterMallocArena() {
@@ -62,7 +75,7 @@ void TrimMallocArenas() {
       if (void* resized_chunk = std::realloc(chunk, byte_count)) chunk = resized_chunk;
     }
   }
-  mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
+  SetThresholds(registry.retains_free_pages);
   malloc_trim(0);
 }
 

@@ -7,6 +7,9 @@ namespace spantree {
 
 // Call it before any thread starts.
 void ConfigureMalloc();
+// Without retention, malloc returns large chunks to the kernel when they are freed. That slows
+// large epochs, but the peaks of the threads' arenas no longer add up. ConfigureMalloc turns it on.
+void SetMallocRetention(bool retains_free_pages);
 // Lets TrimMallocArenas reach the arena of the calling thread. Later calls have no effect.
 void RegisterMallocArena();
 // Returns the free pages of all registered arenas to the kernel.

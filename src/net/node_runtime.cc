@@ -1,7 +1,6 @@
 #include "net/node_runtime.h"
 
 #include "io/logging.h"
-#include "io/memory_account.h"
 #include "net/memory_usage.h"
 #include "net/service_runtime.h"
 
@@ -11,8 +10,7 @@ NodeRuntime::NodeRuntime(NodeRuntimeOptions options, const std::vector<ServiceKi
                          const ServiceFactory& create_service)
     : options_(std::move(options)) {
   if (options_.memory_limit_bytes == 0) options_.memory_limit_bytes = GetMemoryLimitBytes();
-  memory_account_ =
-      std::make_shared<MemoryAccount>(options_.memory_limit_bytes, MeasureRequiredBytes);
+  memory_account_ = CreateMemoryAccount(options_.memory_limit_bytes);
   listener_ = std::make_unique<PeerListener>(
       options_.node, HostPort{options_.listen_address, options_.peer_port}, options_.tls,
       [this](AcceptedConnection connection) { HandleConnection(std::move(connection)); });

@@ -25,7 +25,12 @@ TEST(RestoreMarginTest, SmallNodeKeepsItsReserves) {
 }
 
 TEST(RestoreMarginTest, LargerNodeHasTheMarginOfPendingPuts) {
-  EXPECT_NEAR(ComputeMarginMib(280), 49, 0.01);
+  EXPECT_NEAR(ComputeMarginMib(256), 42.67, 0.01);
+}
+
+TEST(RestoreMarginTest, OrdinaryNodeAlsoLendsItsReserveForAnEpoch) {
+  EXPECT_NEAR(ComputeMarginMib(280), 49 + 24, 0.01);
+  EXPECT_NEAR(ComputeMarginMib(4000), 200 + 192, 0.01);
 }
 
 }  // namespace

@@ -12,7 +12,9 @@ constexpr double kMarginFraction = 0.1;
 constexpr Duration kProgressTimeout = std::chrono::seconds(10);
 constexpr uint64_t kPutsPerRestoreRequest = 30'000;  // The client's kRowsPerBulkRequest.
 // A node of up to this size needs all of its reserves to load a bulk run.
-constexpr double kMaxNodeBytesWithoutRestoreMargin = 140 << 20;
+constexpr double kMaxNodeBytesWithoutRestoreMargin = 128 << 20;
+// One of up to this size needs its reserve for an epoch for that.
+constexpr double kMaxNodeBytesWithoutLentReserve = 256 << 20;
 
 // A node releases its free pages only when it is short of memory, so one with room may report
 // little. Half of the margin therefore counts as free, or more if the largest request needs it. A
@@ -125,14 +127,17 @@ double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::Service
       report.replicas(0).memory_bytes() / kMemoryBytesPerSite >= options.max_site_count;
   // Without excess_bytes, the node has a lower limit than `options`.
   if (has_max_site_count || excess_bytes <= 0) return 0;
-  const uint64_t limit_bytes = node.memory_bytes();
-  const bool has_forest = GetRoles(node).forest;
+  // The usable_bytes of a small forest node include a part of its epoch reserve. The puts keep
+  // only half of them, since the other half is for their epoch.
+  const double usable_bytes = GetUsableMarginBytes(node, /*is_leaving=*/false);
   const double margin_bytes =
-      kMarginFraction / 2 * limit_bytes +
-      GetEpochReserveBytes(has_forest ? ServiceKind::kForest : ServiceKind::kShard, limit_bytes) +
-      (has_forest ? std::min(options.history_bytes, GetMaxHistoryBytes(limit_bytes)) : 0);
-  const double max_margin_bytes = (limit_bytes - kMaxNodeBytesWithoutRestoreMargin) / 2;
-  return std::max(std::min(margin_bytes, max_margin_bytes) - excess_bytes, 0.0);
+      std::clamp(kMarginFraction * node.memory_bytes(), usable_bytes / 2, usable_bytes);
+  const double max_margin_bytes = (node.memory_bytes() - kMaxNodeBytesWithoutRestoreMargin) / 3;
+  const double lent_bytes = std::clamp<double>(
+      node.memory_bytes() - kMaxNodeBytesWithoutLentReserve, 0,
+      GetEpochReserveBytes(GetRoles(node).forest ? ServiceKind::kForest : ServiceKind::kShard,
+                           node.memory_bytes()));
+  return std::max(std::min(margin_bytes, max_margin_bytes) + lent_bytes - excess_bytes, 0.0);
 }
 
 void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options, PutLimit& limit) {

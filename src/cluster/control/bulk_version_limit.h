@@ -15,8 +15,8 @@ Version ComputeBulkVersionLimit(const ReportTable& reports);
 using LeavingNodeCheck = std::function<bool(NodeId)>;
 
 // The cluster of a backup may have passed the threshold of is_memory_full, so a restore may pass it
-// too: its bulk run needs neither the reserve for an epoch nor the history. Returns the bytes that
-// remain for that on the full `node`.
+// too: by the margin of pending puts, and by the reserve for an epoch, of which it has few. Returns
+// the bytes that remain for that on the full `node`.
 double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::ServiceReport& report,
                                  const ClusterOptions& options);
 // Limits the puts of a restore to those bytes, or to one request.
