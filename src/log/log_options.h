@@ -39,6 +39,10 @@ struct PutLimit {
   std::vector<PutBudget> budgets;
   bool is_complete = false;  // The forest and each slot have a budget of a serving replica.
   uint64_t fallback_put_count = UINT64_MAX;  // The puts that may await their epoch otherwise.
+  // The updates of one request with a delete or a reprice, for whose epoch `smallest_node` has the
+  // memory. An epoch is never smaller than a request.
+  uint64_t max_update_count = UINT64_MAX;
+  NodeId smallest_node = 0;
 };
 
 struct LogOptions {

@@ -37,6 +37,7 @@ struct LogStatus {
   uint64_t fetched_bytes = 0;  // Of chunks that no relay delivered in time, in this boot.
   std::map<NodeId, uint64_t> match_indexes;  // On the leader: as Raft::GetMatchIndexes.
   bool has_corrupt_file = false;             // Found by the scrub, and not yet repaired.
+  bool needs_free_memory = false;            // On the leader: as Sequencer::NeedsFreeMemory.
 };
 
 class LogService {

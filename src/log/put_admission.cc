@@ -50,6 +50,15 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader
   return std::nullopt;
 }
 
+std::optional<Error> PutAdmission::CheckRequestSize(uint64_t update_count,
+                                                    uint64_t put_count) const {
+  if (put_count >= update_count || update_count <= limit_.max_update_count) return std::nullopt;
+  return Error{wire::MEMORY_FULL,
+               fmt::format("the request has {} updates, but node {} has the memory for {} at once; "
+                           "give it more memory, or send smaller requests (--batch-rows)",
+                           update_count, limit_.smallest_node, limit_.max_update_count)};
+}
+
 bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const LogHeader& last, Version gap_end,
                                      bool is_waiting) const {
   const std::optional<Error> refusal = CheckPuts(put_count, last, gap_end);

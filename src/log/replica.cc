@@ -136,6 +136,7 @@ LogStatus Replica::GetStatus() const {
     status.stalled_members = raft_.ListStalledMembers();
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
+    status.needs_free_memory = sequencer_ && sequencer_->NeedsFreeMemory();
     status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
     status.majority_time = majority_time_;
     status.match_indexes = raft_.GetMatchIndexes();

@@ -38,6 +38,8 @@ class Sequencer {
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
   void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
   bool IsBetweenBulkRuns() const { return bulk_admission_.IsBetweenRuns(); }
+  // A large request may fit once the nodes have released their free pages.
+  bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < release_end_time_; }
   void SetLogRetained(bool is_retained) { bulk_admission_.SetLogRetained(is_retained); }
   void SetWriteRefusal(std::optional<Error> refusal) { write_refusal_ = std::move(refusal); }
   void SetOutageRefusal(std::optional<Error> refusal) { outage_refusal_ = std::move(refusal); }
@@ -120,6 +122,8 @@ class Sequencer {
 
   // sequencer_writes.cc
   void EnqueueWrite(const Caller& caller, wire::WriteProposal write);
+  // Returns true while the request should wait for the reports that follow the release.
+  bool RequestFreePages(uint64_t put_count);
   bool MustAwaitReports(const QueuedWrite& queued);
   void HandleQueuedWrites();
   void RefuseQueuedWrites();
@@ -157,6 +161,8 @@ class Sequencer {
   // Set until a put is appended with an empty queue, so that the copies of a request are refused
   // together, and its retries do not delay each delete.
   bool has_report_wait_expired_ = false;
+  TimePoint release_start_time_;
+  TimePoint release_end_time_ = TimePoint::min();
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;
   std::shared_ptr<SourceReplay> source_replay_;

@@ -12,6 +12,10 @@ namespace {
 // Two of the longest report intervals. The rest of the call timeout is for the write's epoch.
 constexpr Duration kReportWaitTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxQueuedWriteBytes = 8 << 20;
+// A node releases its free pages by itself only as far as this many puts need them.
+constexpr uint64_t kMaxPutsWithoutRelease = 100'000;
+// Covers a client's retries, so that only its first attempt delays other writes.
+constexpr Duration kReleaseDuration = std::chrono::seconds(10);
 constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxEarlyWrites = 16'384;
 constexpr size_t kMaxEarlyWriteBytes = 128 << 20;
@@ -40,8 +44,22 @@ void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
   queued_writes_.push_back({caller, std::move(write), put_count, byte_count, deadline});
 }
 
+bool Sequencer::RequestFreePages(uint64_t put_count) {
+  if (put_count <= kMaxPutsWithoutRelease) return false;
+  const LogState& tail = UpdateTailState();
+  const std::optional<Error> refusal = put_admission_.CheckPuts(
+      put_count, tail.last_header(), GetGapEnd(tail.restore().lost_versions()));
+  if (!refusal || refusal->code != wire::MEMORY_FULL) return false;
+  const TimePoint now = rpc_.runtime().GetTime();
+  if (!NeedsFreeMemory()) release_start_time_ = now;
+  release_end_time_ = now + kReleaseDuration;
+  return now < release_start_time_ + kReportWaitTimeout;
+}
+
 bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
-  if (has_report_wait_expired_ || put_refusal_ || outage_refusal_) return false;
+  if (put_refusal_ || outage_refusal_) return false;
+  if (RequestFreePages(queued.put_count)) return true;
+  if (has_report_wait_expired_) return false;
   const LogState& tail = UpdateTailState();
   if (!put_admission_.AwaitsOnlyReports(queued.put_count, tail.last_header(),
                                         GetGapEnd(tail.restore().lost_versions()),
@@ -59,7 +77,8 @@ void Sequencer::HandleQueuedWrites() {
   while (!queued_writes_.empty()) {
     if (QueuedWrite& first = queued_writes_.front(); MustAwaitReports(first)) {
       first.is_waiting = true;
-      if (queued_write_bytes_ <= kMaxQueuedWriteBytes && rpc_.runtime().GetTime() < first.deadline)
+      if (queued_write_bytes_ - first.byte_count <= kMaxQueuedWriteBytes &&
+          rpc_.runtime().GetTime() < first.deadline)
         return;
       has_report_wait_expired_ = true;
     }
@@ -151,6 +170,7 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};
   }
+  if (auto error = put_admission_.CheckRequestSize(write.update_count(), put_count)) return error;
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;

@@ -39,6 +39,16 @@ TEST_F(PutAdmissionTest, RequestMustFitWithThePendingPuts) {
   EXPECT_EQ(GetRefusal(0), std::nullopt);
 }
 
+TEST_F(PutAdmissionTest, RequestWithADeleteOrARepriceMustFitIntoOneEpoch) {
+  limit.max_update_count = 100;
+  limit.smallest_node = 7;
+  EXPECT_FALSE(admission.CheckRequestSize(100, 0));
+  EXPECT_FALSE(admission.CheckRequestSize(101, 101));
+  const Error error = admission.CheckRequestSize(101, 100).value_or(Error{});
+  EXPECT_EQ(error.code, wire::MEMORY_FULL);
+  EXPECT_THAT(error.message, testing::HasSubstr("node 7 has the memory for 100 at once"));
+}
+
 TEST_F(PutAdmissionTest, EachBudgetCountsThePutsAfterItsOwnVersion) {
   AppendRequest(100, 10);
   AppendRequest(100, 20);

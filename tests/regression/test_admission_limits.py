@@ -235,7 +235,6 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
     assert peak_mib <= MEMORY_LIMIT_MIB
 
 
-@mark_known_issue("an epoch cannot be smaller than one request", is_strict=False)
 def test_largest_reprice_requests_stay_within_a_small_memory_limit(make_cluster, tmp_path):
     limit_mib = 200
     cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
@@ -247,11 +246,20 @@ def test_largest_reprice_requests_stay_within_a_small_memory_limit(make_cluster,
     link_count = cluster.fetch_json(0)["link_count"]
     assert link_count > 0, result.stderr
     generator = random.Random(1)
-    for _ in range(8):
+
+    def send_reprices(update_count):
         updates = [
             {"op": "reprice", "link_id": link_id, "cost": str(generator.getrandbits(20))}
-            for link_id in generator.choices(range(link_count), k=100_000)
+            for link_id in generator.choices(range(link_count), k=update_count)
         ]
-        cluster.fetch_json(0, "/v1/updates", {"updates": updates})
-        peak_mib = read_peak_mib(cluster)
-        check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+        return cluster.send_updates(0, *updates)
+
+    status, reply = send_reprices(100_000)
+    assert (status, reply["error"]["code"]) == (503, "memory_full"), reply
+    max_count = int(re.search(r"has the memory for (\d+) at once", reply["error"]["message"])[1])
+    assert max_count >= 45_000
+    # The node's free memory, which is little, varies.
+    for _ in range(18):
+        status, reply = send_reprices(45_000)
+        assert status == 200, reply
+        assert read_peak_mib(cluster) <= limit_mib

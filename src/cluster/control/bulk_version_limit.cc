@@ -11,6 +11,10 @@ constexpr double kMarginFraction = 0.1;
 // stalled one delays puts no longer.
 constexpr Duration kProgressTimeout = std::chrono::seconds(10);
 constexpr uint64_t kPutsPerRestoreRequest = 30'000;  // The client's kRowsPerBulkRequest.
+// What a node with all roles needs for a delete or a reprice, and further if that hits a tree link.
+constexpr double kBytesPerUpdate = 500;
+constexpr double kBytesPerTreeHit = 1000;
+constexpr double kMinUpdatesPerRequest = 10'000;  // Even the fullest node can delete links.
 // A node of up to this size needs all of its reserves to load a bulk run.
 constexpr double kMaxNodeBytesWithoutRestoreMargin = 128 << 20;
 // One of up to this size needs its reserve for an epoch for that.
@@ -38,6 +42,18 @@ std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
     }
   });
   return bytes_per_put;
+}
+
+// The updates of one request for which a forest node has the memory. It is UINT64_MAX from a batch
+// on, since CheckPuts admits the further ones. `site_count` bounds the tree links that they hit.
+uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t free_bytes,
+                               uint64_t site_count) {
+  const double byte_count = free_bytes + kMarginFraction * node.memory_bytes() +
+                            GetEpochReserveBytes(ServiceKind::kForest, node.memory_bytes());
+  const double update_count =
+      std::max({kMinUpdatesPerRequest, byte_count / (kBytesPerUpdate + kBytesPerTreeHit),
+                (byte_count - kBytesPerTreeHit * site_count) / kBytesPerUpdate});
+  return update_count >= kMaxUpdatesPerRequest ? UINT64_MAX : static_cast<uint64_t>(update_count);
 }
 
 // The budgets of the other forest nodes say nothing about these.
@@ -106,6 +122,16 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
   };
   PutLimit limit = ComputeFallbackPutLimit(placement);
   limit.is_complete = VisitAccountedReplicas(reports, add_budget);
+  for (const NodeId node : placement.forest().nodes()) {
+    const Address address{node, ServiceKind::kForest};
+    if (!reports.IsServing(address, Slot())) continue;
+    const uint64_t update_count = ComputeMaxUpdateCount(
+        *FindNode(placement, node), reports.services().at(address).report.free_memory_bytes(),
+        reports.FindReport(address, Slot())->memory_bytes() / kMemoryBytesPerSite);
+    if (update_count >= limit.max_update_count) continue;
+    limit.max_update_count = update_count;
+    limit.smallest_node = node;
+  }
   std::ranges::sort(budgets, {}, [](const PutBudget& budget) {
     return std::pair(budget.accounted_version, budget.put_count);
   });

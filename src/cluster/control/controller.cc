@@ -107,7 +107,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   wire::ReportReply& reply = *message.mutable_cluster()->mutable_report_reply();
   map_transfer_.FillReply(batch, reply);
   *reply.mutable_stamp() = reports_.stamp();
-  reply.set_needs_free_memory(reconciler_.NeedsFreeMemory());
+  reply.set_needs_free_memory(reconciler_.NeedsFreeMemory() || status.needs_free_memory);
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
