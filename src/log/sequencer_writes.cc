@@ -12,8 +12,6 @@ namespace {
 // Two of the longest report intervals. The rest of the call timeout is for the write's epoch.
 constexpr Duration kReportWaitTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxQueuedWriteBytes = 8 << 20;
-// A node releases its free pages by itself only as far as this many puts need them.
-constexpr uint64_t kMaxPutsWithoutRelease = 100'000;
 // Covers a client's retries, so that only its first attempt delays other writes.
 constexpr Duration kReleaseDuration = std::chrono::seconds(10);
 constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
@@ -45,7 +43,8 @@ void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
 }
 
 bool Sequencer::RequestFreePages(uint64_t put_count) {
-  if (put_count <= kMaxPutsWithoutRelease) return false;
+  // A node releases its free pages by itself as far as a batch needs them.
+  if (put_count <= kUpdatesPerBatch) return false;
   const LogState& tail = UpdateTailState();
   const std::optional<Error> refusal = put_admission_.CheckPuts(
       put_count, tail.last_header(), GetGapEnd(tail.restore().lost_versions()));

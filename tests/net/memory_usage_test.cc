@@ -1,10 +1,13 @@
 #include "net/memory_usage.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <algorithm>
 
 #include "graph/large_array.h"
+#include "graph/malloc_arenas.h"
+#include "io/memory_account.h"
 
 namespace spantree {
 namespace {
@@ -27,6 +30,22 @@ TEST(MemoryUsageTest, FreePagesAreReleasedOnlyAboveTheMaximum) {
   const uint64_t max_bytes = byte_count - kArrayBytes + kToleranceBytes;
   EXPECT_LE(MeasureRequiredBytes(0, max_bytes), max_bytes);
   EXPECT_EQ(GetRetainedArrayBytes(), 0);
+}
+
+TEST(MemoryUsageTest, MallocRetainsFreePagesOnlyWhileMemoryIsPlentiful) {
+  const auto measure_retained_bytes = [](uint64_t limit_bytes) {
+    CreateMemoryAccount(limit_bytes)->MeasureRequiredBytes(0);
+    const size_t initial_bytes = mallinfo2().fordblks;
+    for (size_t byte_count = 8 << 20; byte_count <= 24 << 20; byte_count += 8 << 20) {
+      void* volatile bytes = std::malloc(byte_count);
+      std::free(bytes);
+    }
+    return static_cast<int64_t>(mallinfo2().fordblks - initial_bytes);
+  };
+  ConfigureMalloc();
+  if (measure_retained_bytes(uint64_t{1} << 40) == 0) GTEST_SKIP() << "a sanitizer replaces malloc";
+  EXPECT_LT(measure_retained_bytes(1 << 20), 4 << 20);
+  EXPECT_GT(measure_retained_bytes(uint64_t{1} << 40), 16 << 20);
 }
 
 TEST(MemoryUsageTest, RebuildCountsOnceBeforeDuringAndAfterIt) {

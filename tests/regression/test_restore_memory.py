@@ -6,7 +6,6 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from fault_cluster import FaultCluster, wait_for_result
-from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 
 
@@ -51,7 +50,7 @@ def test_resumed_restore_uses_a_bulk_run(make_cluster, tmp_path) -> None:
     link_count = 800_000
     rows = (f"{index},{2 * index},{2 * index + 1},1\n" for index in range(link_count))
     backup = make_backup(make_cluster, tmp_path, rows)
-    target = restore_until_full(make_cluster, backup, 400)  # Stores more than half of the links.
+    target = restore_until_full(make_cluster, backup, 290)  # Stores about half of the links.
     target.kill_nodes([0])
     target.node_flags[0] = ["--memory-limit", "2GiB"]
     target.start_and_wait([0])
@@ -63,17 +62,14 @@ def test_resumed_restore_uses_a_bulk_run(make_cluster, tmp_path) -> None:
     assert wait_for_forest_metrics(target)["bulk_epochs_total"] > run_count
 
 
-@mark_known_issue("a very small node reserves too little for a bulk run", is_strict=False)
 def test_restore_keeps_a_small_node_within_its_memory_limit(make_cluster, tmp_path) -> None:
     limit_mib = 120
     backup = make_backup(make_cluster, tmp_path, generate_dense_rows(1_000_000, 5003))
     target = restore_until_full(make_cluster, backup, limit_mib)
     wait_for_forest_metrics(target)
-    peak_mib = read_peak_mib(target)
-    check_promise(peak_mib <= limit_mib, f"{peak_mib=}")
+    assert read_peak_mib(target) <= limit_mib
 
 
-@mark_known_issue("the links of an ended bulk run need more memory", is_strict=False)
 def test_restore_of_a_full_node_resumes_near_its_end(make_cluster, tmp_path) -> None:
     link_count, base_version = 1_680_000, 10**9  # An uninterrupted restore of link_count fits.
     backup = make_backup(make_cluster, tmp_path, generate_dense_rows(link_count, 50_021))
@@ -88,4 +84,5 @@ def test_restore_of_a_full_node_resumes_near_its_end(make_cluster, tmp_path) -> 
     wait_for_forest_metrics(target)
 
     result = target.run_command(*arguments)
-    check_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
+    assert read_peak_mib(target) <= 300
