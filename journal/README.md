@@ -127,6 +127,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [limits-and-fuzzing](limits-and-fuzzing.md): What one client could exhaust; fuzzing
 - [bounded-tables](bounded-tables.md): Sessions, jobs and site names that clients used up
 - [readers-and-writers](readers-and-writers.md): Slow readers, and proxies
+- [memory-account](memory-account.md): One account for the memory of buffers, queries, catch-up and restores
 - [memory-full](memory-full.md): What counts as used memory
 - [operator-tools](operator-tools.md): Metrics, configuration and packaging
 - [web-console](web-console.md): The console at high rates and with many nodes

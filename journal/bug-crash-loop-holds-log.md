@@ -30,6 +30,6 @@ while it answers in each boot; it does not block the truncation, and the node ca
 
 **Cost.** Nothing on the path of an update or a query. A repaired node gets its replicas back after half a timeout instead of at once.
 
-**Still open.** That delay also applies if no replica of the set works. An independent tester (a model) let two of three forest nodes crash in each
-checkpoint of an import, repaired them, and killed the third. Writes stopped for 30 to 33 s. No fix was attempted; without the replacement, the import
-never ends. `test_repaired_nodes_replace_the_last_forest_replica_promptly` is the expected failure.
+**A later fix.** That delay also applied if no replica of the set worked. An independent tester (a model) let two of three forest nodes crash in each
+checkpoint of an import, repaired them, and killed the third. Writes stopped for 30 to 33 s. While no assigned replica is reachable, a node's crash loop or
+recent stall no longer keeps it from getting one. `test_repaired_nodes_replace_the_last_forest_replica_promptly` requires a write within 5 s.

@@ -25,9 +25,9 @@ smaller: the reprices took 39 to 50 s instead of 22 s, though under a higher loa
 An independent tester of the memory limits (a model) found that `--memory-limit 1GiB --history-size 768MiB` now refuses the first put, with an error that named neither the
 reserve nor the flag. That history would exceed the limit once it is full, so the refusal stays, and the error names both.
 
-**Open.** An epoch cannot be smaller than one request. Nodes of 400 MiB whose links were all tree links reached 420 MiB under requests of 100,000
+**Left open then.** An epoch cannot be smaller than one request. Nodes of 400 MiB whose links were all tree links reached 420 MiB under requests of 100,000
 reprices, and 449 MiB in the replay (before: not measured; with the smaller reserve, 472). That epoch alone takes over a third of such a node.
-`test_largest_reprice_requests_stay_within_a_small_memory_limit` is the expected failure, with a node of 200 MiB. It is not strict, since the peak varies.
+[memory-account](memory-account.md) has the fix.
 
 **No bug in `plan`.** It budgets 310 bytes per site for 5M sites, and 332 had been measured. One forest node with 6 million reprices peaked at
 1,548 MiB (325 per site) without a limit, but at 1,177 MiB with the planned 1,640 MiB, and then accepted puts (one run each). They took 19 and 26 s.

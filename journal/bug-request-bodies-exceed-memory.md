@@ -20,5 +20,5 @@ Later requests of a session held the memory while they waited for their queued p
 
 **Considered.** A lower limit on buffered bytes would refuse two small chunked requests. A fixed reserve would reduce each node's capacity.
 
-**Open.** The tester also took a full node of 150 MiB up to 201 MiB with 900 small bodies, and up to 282 MiB with 24 unread paths.
-`test_request_bodies_stay_within_a_small_memory_limit` and `test_buffers_stay_within_the_memory_limit` are expected to fail.
+**Left open then.** The tester also took a full node of 150 MiB up to 201 MiB with 900 small bodies, and up to 282 MiB with 24 unread paths.
+Both were fixed later, without a queue: [memory-account](memory-account.md).

@@ -23,6 +23,4 @@ of puts that do. A node releases its free pages 110 MB earlier, since the refusa
 
 **Cost.** With requests of 100,000 puts a small node refuses earlier: at 150 MiB after 100,000 links instead of 400,000. Smaller requests continue.
 
-**Open.** The buffers of clients do not shrink with the limit.
-One legal body of 32 MiB in each class of requests already exceeds the margin of a node under 1 GiB, so a smaller buffer limit would have to refuse
-legal requests, deletes among them. `test_request_bodies_stay_within_a_small_memory_limit` is expected to fail.
+The buffers of clients did not shrink with the limit, until [memory-account](memory-account.md).

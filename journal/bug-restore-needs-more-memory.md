@@ -18,8 +18,8 @@ stopped with `memory_full`: a node of 400 MiB had taken 570,000 links between mo
 | A bulk run only for the slots' links | No effect: a small backup has all links in its `updates` file |
 | No memory check during a restore | Not built. A target that is too small would be killed at every start instead of naming the remedy. |
 
-**Open.** A node can serve without the memory for its reserves, as after a restart with a lower limit. An equal node does not accept its backup.
+**Left open then.** A node can serve without the memory for its reserves, as after a restart with a lower limit. An equal node does not accept its backup.
 
-**Tests.** `test_backup_of_a_full_node_fits_into_an_equal_node`. `test_backup_of_a_node_without_its_reserves_fits_into_an_equal_node` is an expected failure.
+**Tests.** `test_backup_of_a_full_node_fits_into_an_equal_node`. `test_backup_of_a_node_without_its_reserves_fits_into_an_equal_node` passes since [memory-account](memory-account.md).
 
 **Cost.** A restore that is too large stops closer to the limit: with two graphs, nodes of 150 and 300 MiB peaked at up to 131 and 255 MiB.
