@@ -23,8 +23,8 @@ slots that it is to receive. A set with a move in progress now always counts.
 4.6 to 15.0 s with 256 MiB (12.7 to 17.4 s); the load of the machine varied. Dropping the small replicas first would avoid the wait, but leave one
 replica. Nodes under about 300 MiB no longer bring the forest into their zone. A small forest node that is dead or catching up can delay puts beyond its free memory.
 
-**Open.** A small node that is silent for over 10 s, or has not reported to a new leader, limits no put, since a dead node must not stop the writes. It
-then replays more than it can hold until its replica is dropped. `test_small_forest_node_stays_within_its_limit_after_a_long_pause` is expected to fail.
+**Left open then.** A small node that is silent for over 10 s, or has not reported to a new leader, limits no put, since a dead node must not stop the writes. It
+then replays more than it can hold until its replica is dropped. `test_small_forest_node_stays_within_its_limit_after_a_long_pause` passes since [memory-account](memory-account.md).
 
 | Tried, with the small nodes of 600 MiB paused for 14 s | Their highest peak in MiB, in the runs that exceeded the limit |
 |---|---|

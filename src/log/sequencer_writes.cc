@@ -43,8 +43,7 @@ void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
 }
 
 bool Sequencer::RequestFreePages(uint64_t put_count) {
-  // A node releases its free pages by itself as far as a batch needs them.
-  if (put_count <= kUpdatesPerBatch) return false;
+  if (put_count <= kMaxUpdatesWithoutRelease) return false;
   const LogState& tail = UpdateTailState();
   const std::optional<Error> refusal = put_admission_.CheckPuts(
       put_count, tail.last_header(), GetGapEnd(tail.restore().lost_versions()));

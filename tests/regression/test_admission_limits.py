@@ -5,7 +5,7 @@ import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -230,7 +230,8 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
             connection = http.client.HTTPConnection("127.0.0.1", cluster.get_http_port(0))
             stack.enter_context(closing(connection))
             # The node buffers the body while it waits for the last byte.
-            connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
+            with suppress(ConnectionError):  # It refuses those that do not fit.
+                connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
         peak_mib = read_peak_mib(cluster)
     assert peak_mib <= MEMORY_LIMIT_MIB
 
