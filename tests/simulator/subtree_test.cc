@@ -61,7 +61,7 @@ class SubtreeServerTest : public testing::Test {
   }
 
   uint64_t GetReservedBytes() {
-    return scenario.GetMachine(kForest).GetReservedBytes(MemoryUse::kRead);
+    return scenario.GetMachine(kForest).GetReservedBytes(MemoryUse::kQuery);
   }
 
   int answer_count = 0;
