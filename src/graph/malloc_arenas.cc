@@ -46,7 +46,9 @@ void ConfigureMalloc() {
   if (GetCoreCount() == 1) mallopt(M_ARENA_MAX, 1);
 }
 
-void SetMallocRetention(bool retains_free_pages) {
+bool RetainsFreePages() { return GetArenaRegistry().retains_free_pages; }
+
+void SetFreePageRetention(bool retains_free_pages) {
   ArenaRegistry& registry = GetArenaRegistry();
   // A trim holds the mutex for milliseconds.
   if (registry.retains_free_pages == retains_free_pages) return;

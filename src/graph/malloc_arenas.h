@@ -7,9 +7,10 @@ namespace spantree {
 
 // Call it before any thread starts.
 void ConfigureMalloc();
-// Without retention, malloc returns large chunks to the kernel when they are freed. That slows
-// large epochs, but the peaks of the threads' arenas no longer add up. ConfigureMalloc turns it on.
-void SetMallocRetention(bool retains_free_pages);
+// Without retention, malloc's large chunks and the blocks of large arrays return to the kernel when
+// they are freed. That slows large epochs and rebuilds, but their peaks no longer add up.
+void SetFreePageRetention(bool retains_free_pages);
+bool RetainsFreePages();
 // Lets TrimMallocArenas reach the arena of the calling thread. Later calls have no effect.
 void RegisterMallocArena();
 // Returns the free pages of all registered arenas to the kernel.

@@ -43,7 +43,7 @@ std::shared_ptr<MemoryAccount> CreateMemoryAccount(uint64_t limit_bytes) {
   return std::make_shared<MemoryAccount>(
       limit_bytes, [=](uint64_t peak_array_bytes, uint64_t max_bytes) {
         const uint64_t required_bytes = MeasureRequiredBytes(peak_array_bytes, max_bytes);
-        SetMallocRetention(required_bytes + min_free_bytes <= limit_bytes);
+        SetFreePageRetention(required_bytes + min_free_bytes <= limit_bytes);
         return required_bytes;
       });
 }

@@ -19,7 +19,7 @@ uint64_t GetMemoryLimitBytes();
 // that exceeds `max_bytes`, free pages are released first, so they never make a node full.
 uint64_t MeasureRequiredBytes(uint64_t peak_array_bytes, uint64_t max_bytes);
 
-// The account of this process. While its memory is nearly full, malloc retains no free pages, which
+// The account of this process. While its memory is nearly full, it retains no free pages, which
 // would pass the limit between two measurements.
 std::shared_ptr<MemoryAccount> CreateMemoryAccount(uint64_t limit_bytes);
 

@@ -32,7 +32,7 @@ TEST(MemoryUsageTest, FreePagesAreReleasedOnlyAboveTheMaximum) {
   EXPECT_EQ(GetRetainedArrayBytes(), 0);
 }
 
-TEST(MemoryUsageTest, MallocRetainsFreePagesOnlyWhileMemoryIsPlentiful) {
+TEST(MemoryUsageTest, FreePagesAreRetainedOnlyWhileMemoryIsPlentiful) {
   const auto measure_retained_bytes = [](uint64_t limit_bytes) {
     CreateMemoryAccount(limit_bytes)->MeasureRequiredBytes(0);
     const size_t initial_bytes = mallinfo2().fordblks;
@@ -43,6 +43,9 @@ TEST(MemoryUsageTest, MallocRetainsFreePagesOnlyWhileMemoryIsPlentiful) {
     return static_cast<int64_t>(mallinfo2().fordblks - initial_bytes);
   };
   ConfigureMalloc();
+  CreateMemoryAccount(1 << 20)->MeasureRequiredBytes(0);
+  MakeResidentArray();
+  EXPECT_EQ(GetRetainedArrayBytes(), 0);
   if (measure_retained_bytes(uint64_t{1} << 40) == 0) GTEST_SKIP() << "a sanitizer replaces malloc";
   EXPECT_LT(measure_retained_bytes(1 << 20), 4 << 20);
   EXPECT_GT(measure_retained_bytes(uint64_t{1} << 40), 16 << 20);

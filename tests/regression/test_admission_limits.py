@@ -258,9 +258,9 @@ def test_largest_reprice_requests_stay_within_a_small_memory_limit(make_cluster,
     status, reply = send_reprices(100_000)
     assert (status, reply["error"]["code"]) == (503, "memory_full"), reply
     max_count = int(re.search(r"has the memory for (\d+) at once", reply["error"]["message"])[1])
-    assert max_count >= 45_000
-    # The node's free memory, which is little, varies.
-    for _ in range(18):
-        status, reply = send_reprices(45_000)
+    # The reserve for an epoch holds that many, whatever the free memory.
+    assert max_count >= 34_000
+    for _ in range(24):
+        status, reply = send_reprices(34_000)
         assert status == 200, reply
         assert read_peak_mib(cluster) <= limit_mib

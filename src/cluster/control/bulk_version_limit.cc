@@ -46,9 +46,9 @@ std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
 
 // The updates of one request for which a forest node has the memory. It is UINT64_MAX from a batch
 // on, since CheckPuts admits the further ones. `site_count` bounds the tree links that they hit.
-uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t free_bytes,
-                               uint64_t site_count) {
-  const double byte_count = free_bytes + kMarginFraction * node.memory_bytes() +
+uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t required_bytes, uint64_t site_count) {
+  // A report from during an epoch includes that epoch's memory, so the reserve always counts.
+  const double byte_count = node.memory_bytes() - std::min(node.memory_bytes(), required_bytes) +
                             GetEpochReserveBytes(ServiceKind::kForest, node.memory_bytes());
   const double update_count =
       std::max({kMinUpdatesPerRequest, byte_count / (kBytesPerUpdate + kBytesPerTreeHit),
@@ -127,7 +127,7 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
     const Address address{node, ServiceKind::kForest};
     if (!reports.IsServing(address, Slot())) continue;
     const uint64_t update_count = ComputeMaxUpdateCount(
-        *FindNode(placement, node), reports.services().at(address).report.free_memory_bytes(),
+        *FindNode(placement, node), reports.services().at(address).report.required_memory_bytes(),
         reports.FindReport(address, Slot())->memory_bytes() / kMemoryBytesPerSite);
     if (update_count >= limit.max_update_count) continue;
     limit.max_update_count = update_count;
