@@ -46,7 +46,8 @@ std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
 
 // The updates of one request for which a forest node has the memory. It is UINT64_MAX from a batch
 // on, since CheckPuts admits the further ones. `site_count` bounds the tree links that they hit.
-uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t required_bytes, uint64_t site_count) {
+uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t required_bytes,
+                               uint64_t site_count) {
   // A report from during an epoch includes that epoch's memory, so the reserve always counts.
   const double byte_count = node.memory_bytes() - std::min(node.memory_bytes(), required_bytes) +
                             GetEpochReserveBytes(ServiceKind::kForest, node.memory_bytes());
