@@ -195,14 +195,22 @@ void ShardService::SendResult(Address cell, wire::SlotResult result) {
 MemoryReserve ShardService::GetMemoryReserve() const {
   MemoryReserve reserve;
   uint64_t max_link_count = 0;
+  uint64_t max_loaded_count = 0;
+  uint64_t staged_count = 0;
   for (const auto& [slot, replica] : replicas_) {
     max_link_count = std::max(max_link_count, replica->GetLinkCount());
     reserve.peak_array_bytes += replica->GetLinkCount() * kArrayBytesPerLink;
     // Staged puts are large arrays too, which would otherwise count toward the other reserves.
     const uint64_t put_count = replica->GetStagedPutCount();
     reserve.peak_array_bytes += put_count * sizeof(Link);
-    reserve.staged_bytes += put_count * (kMemoryBytesPerLink - sizeof(Link));
+    staged_count += put_count;
+    max_loaded_count = std::max(max_loaded_count, replica->GetLinkCount() + put_count);
   }
+  // While they are loaded, or else afterwards, which is more on a node with one or two slots.
+  reserve.staged_bytes =
+      std::max(staged_count * (kMemoryBytesPerLink - sizeof(Link)),
+               staged_count * (kArrayBytesPerLink - sizeof(Link)) +
+                   (max_loaded_count - max_link_count) * kCompactionBytesPerLink);
   reserve.peak_array_bytes += max_link_count * kCompactionBytesPerLink;
   // The epoch reserve of a forest replica covers the slots of its node too.
   if (!FindReplica(placement().forest(), node())) {
