@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 from fault_cluster import make_put, wait_for_result
-from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 
 BINARY_HEADERS = {"Content-Type": "application/vnd.spantree.updates"}
@@ -135,7 +134,6 @@ def restore_disjoint_links_into_equal_node(make_cluster, directory: Path, link_c
     target = make_cluster(1, flags, uses_proxy=False)
     target.start_and_wait([0])
     result = target.run_command("restore", directory / "backup", "--timeout", 15)
-    check_promise("more memory" not in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
     assert target.fetch_json(0)["link_count"] == link_count
     assert read_peak_mib(target) <= 400
@@ -145,7 +143,6 @@ def test_backup_of_a_full_node_fits_into_an_equal_node(make_cluster, tmp_path) -
     restore_disjoint_links_into_equal_node(make_cluster, tmp_path, 530_000)
 
 
-@mark_known_issue("a restore passes the memory threshold only by its margin", is_strict=False)
 def test_backup_of_a_node_without_its_reserves_fits_into_an_equal_node(
     make_cluster, tmp_path
 ) -> None:
