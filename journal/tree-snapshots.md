@@ -42,9 +42,10 @@ Each run had a new cluster, and the runs alternated.
 | 1M; 12 s | Exempts | 17, 19, 20, 29 | 29, 60, 22, 28 | |
 | 5M; 20 s | Defers | 29 | 44 | |
 | 5M; 20 s | Exempts | 22 | 46 | |
+| 5M; 25 s; load average 110 | Exempts | 48 | 103 | |
 
 The guess that the deferral caused the runs above 60 ms is unproven: one occurred without a snapshot, and one after the change. A held snapshot leaves the
-p99.9 about 10 ms higher at 1M sites and about 20 ms at 5M. The likely cause is that one rebuild cannot reuse the pages of the retained base, and fresh pages are
+p99.9 about 10 ms higher at 1M sites and 15 to 55 ms at 5M. The likely cause is that one rebuild cannot reuse the pages of the retained base, and fresh pages are
 [slow on this virtual machine](shard-memory.md).
 
 ## Diffs
