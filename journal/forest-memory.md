@@ -125,3 +125,20 @@ the feed, and 8 MB in the arena of each of 62 pool threads.
 | A job takes only the records that fill the batch. A backlog had doubled it, and the growing array was copied. | The benchmark has no backlog |
 
 A later run also holds the committed forest, 59 bytes per site.
+
+## Running nodes
+
+One forest node beside a log node and a shard node, all on 8 cores of a machine with a load average of 20 to 110. The graph is a grid of 20M sites and 40M links.
+After the import and a restart came 45 s of 50,000 random reprices/s, then 9M at once, and another restart. One run each; peak resident bytes per site, with the part in large arrays
+at the end of the phase in parentheses.
+
+| | Import | Restart | 50,000/s | Overload | Restart with a replay of overload epochs |
+|---|---|---|---|---|---|
+| No memory limit | 123 (81) | 71 | 136 (122) | 221 (161) | 136, for 1.6M updates |
+| A checkpoint releases its view; `--memory-limit 3900MiB` in the middle three phases | 125 (81) | 71 | 128 (116) | 171 (152) | 171, for 7M updates |
+
+A checkpoint is synced every 2 MB, and in overload it can outlast a rebuild. It held its whole view, and now holds only the nodes and a merged layer. The rows also differ in
+the limit, which is the smallest at which this forest accepts puts, so the change's own gain is not known; by its arrays it is 25 bytes. Without a limit, about 15 arenas each kept 30 to 60 MB.
+
+On 12 nodes at 40M sites, before this change and with 0.12 layer entries per site, a forest peaked at 146 in the import and at the planner's load, and at 166 and 200 in drains.
+So the target is met only up to about the planner's load. A replica counts as 150 bytes per site besides its history and its epoch reserve, and `spantree plan` takes 206.

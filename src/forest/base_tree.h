@@ -17,6 +17,7 @@ class BaseTree : public ReservablePart {
   BaseTree& operator=(const BaseTree&) = delete;
 
   const BaseNodes& nodes() const { return *nodes_; }
+  const std::shared_ptr<const BaseNodes>& shared_nodes() const { return nodes_; }
   const CostBlocks& cost_blocks() const { return cost_blocks_; }
   // Without nodes().keys().
   size_t CountBytes() const;

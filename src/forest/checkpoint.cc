@@ -89,12 +89,23 @@ std::shared_ptr<BaseNodes> ReadSites(const BlockSource& source, uint64_t site_co
   return nodes;
 }
 
+void WriteTree(const ForestHeader& header, const TreeScan& scan_tree, const BlockSink& sink) {
+  sink(AsBytes(std::array{HeaderRecord{.header = header}}));
+  BlockWriter writer(sink);
+  scan_tree(writer);
+}
+
 }  // namespace
 
 void ForestView::WriteBlocks(const BlockSink& sink) const {
-  sink(AsBytes(std::array{HeaderRecord{.header = header_}}));
-  BlockWriter writer(sink);
-  lookup_tree().Scan(writer);
+  WriteTree(header_, lookup_tree().PrepareScan(), sink);
+}
+
+void ForestView::WriteBlocks(std::shared_ptr<const ForestView> view, const BlockSink& sink) {
+  const ForestHeader header = view->header();
+  const TreeScan scan_tree = view->lookup_tree().PrepareScan();
+  view.reset();
+  WriteTree(header, scan_tree, sink);
 }
 
 ForestView ForestView::ReadBlocks(const BlockSource& source) {

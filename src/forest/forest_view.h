@@ -58,6 +58,9 @@ class ForestView {
   std::optional<uint64_t> ReadLinks(uint64_t cursor, size_t max_link_count,
                                     std::vector<Link>& output) const;
   void WriteBlocks(const BlockSink& sink) const;
+  // The same, but releases `view` before the first block. While the disk is slow, a rebuild can
+  // then free its directories, path index and layers.
+  static void WriteBlocks(std::shared_ptr<const ForestView> view, const BlockSink& sink);
   // The inverse of WriteBlocks.
   static ForestView ReadBlocks(const BlockSource& source);
 

@@ -1,6 +1,7 @@
 // A tree as a stream: the input of a new base and the content of a checkpoint.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -18,8 +19,12 @@ class TreeVisitor {
   virtual void AddLinks(std::span<const LinkRecord> links) = 0;
 };
 
-// Visits the tree that results from applying `change` to `base`.
-void ScanTree(const BaseTree& base, const TourChange& change, TreeVisitor& visitor);
+// Visits a tree, as often as it is called.
+using TreeScan = std::function<void(TreeVisitor&)>;
+
+// Returns the scan of the tree that results from applying `change` to `base`. It keeps only the
+// nodes of `base` in memory.
+TreeScan PrepareScan(const BaseTree& base, std::shared_ptr<const TourChange> change);
 // Returns the nodes of that tree.
 std::shared_ptr<const BaseNodes> MergeNodes(const BaseTree& base, const TourChange& change);
 

@@ -293,6 +293,22 @@ TEST_F(ForestTest, RebuildsEarlierWhenIdle) {
   EXPECT_TRUE(forest->IsRebuilding());
 }
 
+TEST_F(ForestTest, CheckpointRetainsNoDirectoriesOrPathIndex) {
+  PutPath(400);
+  RunDueJobs();
+  PutLinks({MakeLink(1000, 3, 20, -1)});
+  std::shared_ptr<const ForestView> view = std::exchange(forest, nullptr)->GetView();
+  const std::vector<std::string> expected_blocks = WriteCheckpoint(*view);
+  const std::weak_ptr base = view->lookup_tree().base;
+  const std::weak_ptr path_index = view->lookup_tree().path_index;
+  std::vector<std::string> blocks;
+  ForestView::WriteBlocks(std::move(view), [&](std::string_view block) {
+    EXPECT_TRUE(base.expired() && path_index.expired());
+    blocks.emplace_back(block);
+  });
+  EXPECT_EQ(blocks, expected_blocks);
+}
+
 TEST_F(ForestTest, RejectsDamagedCheckpoints) {
   PutPath(4);
   const std::vector<std::string> blocks = WriteCheckpoint(*forest->GetView());

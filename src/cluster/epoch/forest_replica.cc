@@ -136,8 +136,11 @@ void ForestReplica::TrackLag(Epoch last_epoch, bool has_next_delta) {
 void ForestReplica::WriteCheckpointIfDue() {
   checkpointer_.WriteIfDue(
       {view()->GetEpoch(), view()->GetVersion()},
-      view()->GetSummary().site_count * kCheckpointBytesPerSite,
-      [this] { return [view = view()](const BlockSink& sink) { view->WriteBlocks(sink); }; });
+      view()->GetSummary().site_count * kCheckpointBytesPerSite, [this] {
+        // The writer is called once, and its copies must not retain the view.
+        return [holder = std::make_shared<std::shared_ptr<const ForestView>>(view())](
+                   const BlockSink& sink) { ForestView::WriteBlocks(std::move(*holder), sink); };
+      });
 }
 
 bool ForestReplica::HasLogContact() const {
