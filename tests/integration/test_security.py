@@ -95,7 +95,10 @@ def test_every_route_needs_its_token(cluster, authority):
         assert re.fullmatch(rb'\{"cluster_id":"\d+"\}\n', connection.getresponse().read())
     assert len(routes) >= 10
     for method, path in routes:
-        is_write = method != "GET" and not path.endswith(("queries", "/what-if", "/sites/links"))
+        is_read = path.startswith("/v1/snapshots") or path.endswith(
+            ("queries", "/what-if", "/sites/links", "/subtrees", "/connecting-subtree")
+        )
+        is_write = method != "GET" and not is_read
         required_index = 2 if path.startswith("/v1/admin/") else int(is_write)
         statuses = []
         for token in ["unknown", *(read_token(authority, level) for level in TOKEN_LEVELS)]:
