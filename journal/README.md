@@ -48,6 +48,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [shard-large-epochs](shard-large-epochs.md): The link store under many splices
 - [shard-full-scan](shard-full-scan.md): One parallel pass in key order, and its price for small epochs
 - [range-index](range-index.md): A search that does not read every link
+- [search-tail](search-tail.md): The slowest epochs at the planner's load: jobs, trims, merges and cache misses
 - [splice-link-tokens](splice-link-tokens.md): Splices without the tokens of exchanged links
 - [shard-memory](shard-memory.md): Peak bytes per link
 

@@ -9,7 +9,9 @@ using Step = StepFunction::Step;
 
 // The work of a step equals that of this many pieces, most of which are skipped by their zones.
 constexpr size_t kWorkPerStep = 32;
-constexpr size_t kWorkPerTask = 1 << 17;
+constexpr size_t kWorkPerTask = 1 << 18;
+constexpr size_t kZonesPerBatch = 128;
+constexpr size_t kZonePrefetchDistance = 6;
 
 uint32_t GetFirstTarget(const Splice& splice, size_t piece_index) {
   const auto [start, offset] = splice.offsets().steps()[piece_index];
@@ -154,20 +156,57 @@ class InverseSplice::Mapping {
                UninitializedVector<Step>& boundaries) const {
     const Interval extent = extents_[step];
     AddPiece(step, first_piece, boundaries);
-    for (size_t begin = first_piece + 1, end = 0; begin < last_piece; begin = end) {
-      end = std::min((begin / kPiecesPerZone + 1) * kPiecesPerZone, last_piece);
-      if (end - begin == kPiecesPerZone) {
-        const Interval zone = inverse_.zones_[begin / kPiecesPerZone];
-        if (zone.first >= extent.first && zone.last <= extent.last) continue;
+    const size_t first_zone = first_piece / kPiecesPerZone + 1;
+    const size_t end_zone = std::max(first_zone, last_piece / kPiecesPerZone);
+    AddInnerPieces(step, first_piece + 1, std::min(first_zone * kPiecesPerZone, last_piece),
+                   boundaries);
+    for (size_t zone = first_zone; zone < end_zone;) {
+      // Listing the zones first lets the cache misses of their pieces overlap.
+      std::array<uint32_t, kZonesPerBatch> zones;
+      size_t count = 0;
+      for (; zone < end_zone && count < zones.size(); ++zone) {
+        const Interval bounds = inverse_.zones_[zone];
+        zones[count] = zone;
+        count += static_cast<int>(bounds.first < extent.first) |
+                 static_cast<int>(bounds.last > extent.last);
       }
-      for (size_t index = begin; index < end; ++index) {
-        const Piece& piece = inverse_.pieces_[index];
-        if (IsInLargerFragment(piece.previous, step) || IsInLargerFragment(piece.next, step)) {
-          AddPiece(step, index, boundaries);
-        }
+      for (size_t index = 0; index < count + kZonePrefetchDistance; ++index) {
+        if (index < count) PrefetchZone(zones[index]);
+        if (index < kZonePrefetchDistance) continue;
+        const size_t begin = zones[index - kZonePrefetchDistance] * kPiecesPerZone;
+        AddInnerPieces(step, begin, begin + kPiecesPerZone, boundaries);
       }
     }
+    AddInnerPieces(step, end_zone * kPiecesPerZone, last_piece, boundaries);
     if (last_piece != first_piece) AddPiece(step, last_piece, boundaries);
+  }
+
+  [[gnu::always_inline]] void PrefetchZone(size_t zone) const {
+    constexpr size_t kCacheLineBytes = 64;
+    const auto* bytes = reinterpret_cast<const char*>(&inverse_.pieces_[zone * kPiecesPerZone]);
+    for (size_t offset = 0; offset <= kPiecesPerZone * sizeof(Piece); offset += kCacheLineBytes) {
+      __builtin_prefetch(bytes + offset);
+    }
+  }
+
+  // The pieces [begin, end) are within one zone and within `step`.
+  void AddInnerPieces(size_t step, size_t begin, size_t end,
+                      UninitializedVector<Step>& boundaries) const {
+    const Interval extent = extents_[step];
+    uint32_t leaves_extent = 0;  // One bit per piece, which saves a mispredicted branch for each.
+    for (size_t index = end; index > begin; --index) {
+      const Piece& piece = inverse_.pieces_[index - 1];
+      leaves_extent =
+          2 * leaves_extent + (static_cast<int>(!extent.ContainsPosition(piece.previous)) |
+                               static_cast<int>(!extent.ContainsPosition(piece.next)));
+    }
+    for (; leaves_extent != 0; leaves_extent &= leaves_extent - 1) {
+      const size_t index = begin + std::countr_zero(leaves_extent);
+      const Piece& piece = inverse_.pieces_[index];
+      if (IsInLargerFragment(piece.previous, step) || IsInLargerFragment(piece.next, step)) {
+        AddPiece(step, index, boundaries);
+      }
+    }
   }
 
   bool IsInLargerFragment(uint32_t position, size_t step) const {

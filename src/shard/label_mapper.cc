@@ -1,11 +1,16 @@
 #include "shard/label_mapper.h"
 
-#include <cstring>
-
 #include "graph/parallel_algorithms.h"
+#include "shard/simd_vector.h"
 
 namespace spantree {
 namespace {
+
+using simd::GetSignBits;
+using simd::kLaneCount;
+using simd::LoadVector;
+using simd::StoreVector;
+using simd::Vector;
 
 // A table that fits in the L2 cache has a bucket per step. A larger one trades misses for size.
 constexpr size_t kMaxCachedBucketCount = 4096;
@@ -15,27 +20,7 @@ constexpr uint32_t kOmittedStepDivisor = 64;
 // In positions. It covers the latency of main memory.
 constexpr size_t kBucketPrefetchDistance = 192;
 
-using Vector = uint32_t __attribute__((vector_size(16)));
 using WideVector = uint64_t __attribute__((vector_size(16)));
-constexpr size_t kLaneCount = 4;
-
-Vector LoadVector(const uint32_t* values) {
-  Vector vector;
-  std::memcpy(&vector, values, sizeof(vector));
-  return vector;
-}
-
-void StoreVector(Vector vector, uint32_t* values) { std::memcpy(values, &vector, sizeof(vector)); }
-
-// Bit i of the result is the highest bit of lane i.
-uint64_t GetSignBits(Vector vector) {
-#ifdef __SSE2__
-  return _mm_movemask_ps(reinterpret_cast<__m128>(vector));
-#else
-  vector >>= 31;
-  return vector[0] | vector[1] << 1 | vector[2] << 2 | vector[3] << 3;
-#endif
-}
 
 }  // namespace
 

@@ -222,6 +222,7 @@ void LinkStore::MergeInForeground() {
   if (!plan) return;
   const auto first = tiers_.begin() + plan->first_index;
   const auto end = tiers_.begin() + plan->end_index;
+  const ComputeThreadLimit limit(IsSmallMerge({first, end}) ? 1 : GetComputeThreadCount());
   *first = MergeTiers({first, end});
   if (MaintainsIndexes()) first->BuildSearchIndexes();
   tiers_.erase(first + 1, end);

@@ -141,6 +141,12 @@ std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers,
   return FindLightestPair(tiers, first_index);
 }
 
+bool IsSmallMerge(std::span<const Tier> tiers) {
+  uint64_t weight = 0;
+  for (const Tier& tier : tiers) weight += GetWeight(tier);
+  return weight <= kMaxForegroundLimit;
+}
+
 uint64_t CountPendingPieces(std::span<const Tier> tiers) {
   uint64_t piece_count = 0;
   for (const Tier& tier : tiers.subspan(1)) piece_count += tier.splice().piece_count() - 1;

@@ -42,6 +42,9 @@ size_t ChoosePartCount(uint64_t link_count);
 std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers,
                                                     size_t first_index);
 
+// Whether merging `tiers` is too little work to repay waking the compute threads for each loop.
+bool IsSmallMerge(std::span<const Tier> tiers);
+
 // The pieces of all splices above the bottom tier.
 uint64_t CountPendingPieces(std::span<const Tier> tiers);
 

@@ -25,6 +25,7 @@ namespace spantree {
 class RangeIndex {
  public:
   static constexpr int kFanOutBits = 3;
+  static constexpr size_t kEntriesPerCacheLine = 8;
 
   struct Entry {
     uint32_t rank_and_offset;  // The low bucket_shift() bits are those of the site's position.
@@ -76,7 +77,6 @@ class RangeIndex {
   }
 
  private:
-  static constexpr size_t kEntriesPerCacheLine = 8;
   static constexpr size_t kPaddingEntryCount = 2 * kEntriesPerCacheLine;
 
   // n entries in random order have about 2 ln(n) records. All levels take 3 bytes per link.

@@ -1,6 +1,7 @@
 #include "shard/tier_search.h"
 
 #include "graph/radix_sort.h"
+#include "shard/entry_filter.h"
 
 namespace spantree {
 namespace {
@@ -8,18 +9,30 @@ namespace {
 using Range = GroupRange;
 
 // Estimates from bench/shard. They affect speed, never a result.
-constexpr uint64_t kNsPerEntry = 2;
+constexpr uint64_t kNsPerEntry = 1;
 constexpr uint64_t kNsPerList = 25;
 constexpr uint64_t kNsPerLookup = 20;
 
 // A group with fewer positions than this many blocks covers too few to gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
 constexpr size_t kRangesPerTask = 1024;
-constexpr size_t kMixedPartsPerTask = 24;
-constexpr size_t kMixedBlocksPerTask = 8;
-constexpr size_t kRangePrefetchDistance = 8;
+constexpr size_t kMixedPartsPerTask = 128;
+constexpr size_t kMixedBlocksPerTask = 32;
+constexpr size_t kRunsPerBatch = 256;
+constexpr size_t kRunPrefetchDistance = 8;
+constexpr size_t kMaxUnorderedEntryCount = 256;
+constexpr size_t kMaxPrefetchedNodeEntryCount = 32;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
-constexpr size_t kFanOut = 1 << RangeIndex::kFanOutBits;
+constexpr uint32_t kFanOut = 1 << RangeIndex::kFanOutBits;
+
+[[gnu::always_inline]] inline void PrefetchEntries(std::span<const RangeIndex::Entry> entries,
+                                                   size_t max_count) {
+  const size_t count = std::min(entries.size(), max_count);
+  for (size_t index = 0; index < count; index += RangeIndex::kEntriesPerCacheLine) {
+    __builtin_prefetch(&entries[index]);
+  }
+  if (count > 0) __builtin_prefetch(&entries[count - 1]);
+}
 
 }  // namespace
 
@@ -42,10 +55,8 @@ class TierSearch::Worker {
   }
 
   void SearchIntervals(std::span<const Range> intervals) {
-    for (size_t index = 0; index < intervals.size(); ++index) {
-      PrefetchRanges(intervals, index);
-      SearchRange(intervals[index].first, intervals[index].last, intervals[index]);
-    }
+    for (const Range& interval : intervals) SearchRange(interval.first, interval.last, interval);
+    FinishRuns();
   }
 
   // `intervals` are all those of one group, in order. A block is *inner* if the group covers it,
@@ -79,9 +90,9 @@ class TierSearch::Worker {
       const Range whole = GetBlockRange(block, group);
       SearchRange(whole.first, whole.last,
                   *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
+      FinishRuns();
     }
     RunWorkers(mixed_parts.size(), kMixedPartsPerTask, [&](Worker& worker, size_t index) {
-      PrefetchRanges<MixedPart>(mixed_parts, index);
       const MixedPart& part = mixed_parts[index];
       worker.SearchRange(part.first, part.last, *part.interval);
     });
@@ -111,25 +122,27 @@ class TierSearch::Worker {
     const Range* interval;
   };
 
+  // The nodes [begin, end) of one level, which are within `interval`.
+  struct NodeRun {
+    Range interval;
+    bool is_outside;        // Whether `interval` is entirely outside its group, or inside.
+    uint32_t min_rank = 0;  // Of the links that the nodes can add.
+    int level = 0;
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    // The low bits select the positions of a bucket that is only partly in the searched range.
+    uint32_t first_offset = 0;
+    uint32_t last_offset = UINT32_MAX;
+  };
+
   // Calls `visit(worker, index)` for each index below `count`, on the compute threads.
   template <class Visit>
   void RunWorkers(size_t count, size_t grain_size, Visit visit) const {
     IndexRanges(count, grain_size).VisitRanges([&](size_t, size_t begin, size_t end) {
       Worker worker(search_, groups_, best_ranks_, budget_);
       for (size_t index = begin; index < end; ++index) visit(worker, index);
+      worker.FinishRuns();
     });
-  }
-
-  // Prefetches the end buckets of the ranges that follow ranges[index].
-  template <class AnyRange>
-  void PrefetchRanges(std::span<const AnyRange> ranges, size_t index) const {
-    const auto get_later = [&](size_t distance) {
-      return ranges[std::min(index + distance, ranges.size() - 1)];
-    };
-    index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).first);
-    index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).last);
-    index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).first);
-    index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).last);
   }
 
   uint32_t GetBlock(uint32_t position) const { return position >> index_.block_shift(); }
@@ -163,7 +176,6 @@ class TierSearch::Worker {
                                    std::span<const MixedPart> parts) {
     const uint32_t group = intervals.front().group;
     const Range whole = GetBlockRange(GetBlock(parts.front().first), group);
-    is_outside_ = true;
     for (size_t index = 0; index <= parts.size(); ++index) {
       // Modulo 2^32, the gap before parts[index] is empty exactly if these are equal.
       const uint32_t first = index == 0 ? whole.first : parts[index - 1].last + 1;
@@ -172,109 +184,169 @@ class TierSearch::Worker {
       const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
       SearchRange(first, limit - 1,
                   {next == intervals.begin() ? 0 : next[-1].last + 1,
-                   next == intervals.end() ? UINT32_MAX : next->first - 1, group});
+                   next == intervals.end() ? UINT32_MAX : next->first - 1, group},
+                  /*is_outside=*/true);
     }
-    is_outside_ = false;
   }
 
-  // [first, last] is a part of `interval`, within which no link leaves the group.
-  void SearchRange(uint32_t first, uint32_t last, const Range& interval) {
+  // [first, last] is a part of `interval`, within which no link leaves the group. The result is
+  // complete only after FinishRuns.
+  void SearchRange(uint32_t first, uint32_t last, const Range& interval, bool is_outside = false) {
     if (IsBudgetExceeded()) return;
-    interval_ = interval;
-    const size_t first_bucket = first >> index_.bucket_shift();
-    const size_t last_bucket = last >> index_.bucket_shift();
-    if (first_bucket == last_bucket) return ScanBucket(first_bucket, first, last);
-    SearchCover(0, first_bucket + 1, last_bucket);
-    ScanBucket(first_bucket, first, UINT32_MAX);
-    ScanBucket(last_bucket, 0, last);
+    const uint32_t first_bucket = first >> index_.bucket_shift();
+    const uint32_t last_bucket = last >> index_.bucket_shift();
+    const NodeRun run = {.interval = interval, .is_outside = is_outside};
+    const auto add_bucket = [&](uint32_t bucket, uint32_t first_offset, uint32_t last_offset) {
+      AddRun(run, 0, bucket, bucket + 1);
+      runs_.back().first_offset = first_offset;
+      runs_.back().last_offset = last_offset;
+    };
+    if (first_bucket == last_bucket) {
+      add_bucket(first_bucket, first, last);
+    } else {
+      AddCover(run, 0, first_bucket + 1, last_bucket);
+      add_bucket(first_bucket, first, UINT32_MAX);
+      add_bucket(last_bucket, 0, last);
+    }
+    if (runs_.size() >= kRunsPerBatch) FinishRuns();
   }
 
   // Covers the nodes [begin, end) of `level` with the widest nodes. Those come first, because they
   // tend to have the lightest links.
-  void SearchCover(int level, size_t begin, size_t end) {
-    const size_t parent_begin = (begin + kFanOut - 1) / kFanOut;
-    const size_t parent_end = end / kFanOut;
+  void AddCover(const NodeRun& run, int level, uint32_t begin, uint32_t end) {
+    const uint32_t parent_begin = (begin + kFanOut - 1) / kFanOut;
+    const uint32_t parent_end = end / kFanOut;
     if (level == index_.GetTopLevel() || parent_begin >= parent_end) {
-      return SearchNodes(level, begin, end);
+      return AddRun(run, level, begin, end);
     }
-    SearchCover(level + 1, parent_begin, parent_end);
-    SearchNodes(level, begin, kFanOut * parent_begin);
-    SearchNodes(level, kFanOut * parent_end, end);
+    AddCover(run, level + 1, parent_begin, parent_end);
+    AddRun(run, level, begin, kFanOut * parent_begin);
+    AddRun(run, level, kFanOut * parent_end, end);
   }
 
-  void SearchNodes(int level, size_t begin, size_t end) {
-    if (begin == end || IsBudgetExceeded()) return;
-    const auto get_entries = [&](size_t node) {
-      return level == 0 ? index_.GetBucketEntries(node, node + 1)
-                        : index_.GetNodeEntries(level, node);
-    };
-    for (size_t node = begin; node < end; ++node) __builtin_prefetch(get_entries(node).data());
-    for (size_t node = begin; node < end; ++node) {
-      const auto entries = get_entries(node);
-      const size_t lightest_count =
-          level == 0 ? entries.size() : RangeIndex::GetLightestCount(level);
+  void AddRun(NodeRun run, int level, uint32_t begin, uint32_t end) {
+    if (begin == end) return;
+    run.level = level;
+    run.begin = begin;
+    run.end = end;
+    runs_.push_back(run);
+    if (level > 0) return;
+    index_.PrefetchBucketOffset(begin << index_.bucket_shift());
+    index_.PrefetchBucketOffset((end - 1) << index_.bucket_shift());
+  }
+
+  // Breadth-first, so that the cache misses of several runs overlap, and so that the wide nodes
+  // have lowered the best ranks before any descent.
+  void FinishRuns() {
+    for (size_t index = 0, prefetched_count = 0; index < runs_.size() && !IsBudgetExceeded();
+         ++index) {
+      while (prefetched_count < std::min(index + kRunPrefetchDistance, runs_.size())) {
+        PrefetchRun(runs_[prefetched_count++]);
+      }
+      run_ = runs_[index];
+      if (!MayImproveGroup(run_)) continue;
+      run_.level == 0 ? SearchBuckets() : SearchNodes();
+    }
+    runs_.clear();
+  }
+
+  bool MayImproveGroup(const NodeRun& run) const {
+    return run.min_rank < GetBestRank(run.interval.group);
+  }
+
+  // Inlined, since GCC would otherwise drop the call as free of side effects.
+  [[gnu::always_inline]] void PrefetchRun(const NodeRun& run) const {
+    if (!MayImproveGroup(run)) return;
+    if (run.level == 0) {
+      return PrefetchEntries(index_.GetBucketEntries(run.begin, run.end), kMaxUnorderedEntryCount);
+    }
+    for (uint32_t node = run.begin; node < run.end; ++node) {
+      PrefetchEntries(index_.GetNodeEntries(run.level, node), kMaxPrefetchedNodeEntryCount);
+    }
+  }
+
+  void SearchBuckets() {
+    const auto entries = index_.GetBucketEntries(run_.begin, run_.end);
+    // One pass over small buckets saves a mispredicted branch for each.
+    if (entries.size() <= kMaxUnorderedEntryCount) return ScanEntries(entries);
+    for (uint32_t bucket = run_.begin; bucket < run_.end; ++bucket) {
+      ScanOrderedEntries(index_.GetBucketEntries(bucket, bucket + 1));
+    }
+  }
+
+  void SearchNodes() {
+    const size_t lightest_count = RangeIndex::GetLightestCount(run_.level);
+    for (uint32_t node = run_.begin; node < run_.end; ++node) {
+      const auto entries = index_.GetNodeEntries(run_.level, node);
+      ScanOrderedEntries(entries.first(lightest_count));
       // The node's other outgoing links are heavier than all of its lightest ones.
-      if (ScanEntries(entries.first(lightest_count), 0, UINT32_MAX) && level > 0 &&
-          !TryResolveByRecords(entries.subspan(lightest_count))) {
-        SearchNodes(level - 1, kFanOut * node, kFanOut * (node + 1));
+      if (GetRank(entries[lightest_count - 1]) >= GetBestRank(run_.interval.group)) continue;
+      if (const auto min_rank = SearchRecords(entries.subspan(lightest_count))) {
+        AddRun({.interval = run_.interval, .is_outside = run_.is_outside, .min_rank = *min_rank},
+               run_.level - 1, kFanOut * node, kFanOut * (node + 1));
       }
     }
   }
 
   // The first record that leaves the interval is the lightest remaining link of the node that does.
-  // Returns false if that link is dead or stays within the group, or if the list ends before it.
-  bool TryResolveByRecords(std::span<const RangeIndex::Entry> records) {
-    const uint32_t best_rank = GetBestRank(interval_.group);
+  // If that link is dead or stays within the group, or if the list ends before it, returns a lower
+  // bound on the ranks that a descent can find.
+  std::optional<uint32_t> SearchRecords(std::span<const RangeIndex::Entry> records) {
+    const uint32_t best_rank = GetBestRank(run_.interval.group);
     for (const RangeIndex::Entry record : records) {
       cost_ns_ += kNsPerEntry;
       ++examined_count_;
-      if (GetRank(record) >= best_rank) return true;
-      if (!interval_.ContainsPosition(record.other_position)) return TryAcceptEntry(record);
+      if (GetRank(record) >= best_rank) return std::nullopt;
+      if (run_.interval.ContainsPosition(record.other_position)) continue;
+      return TryAcceptEntry(record) ? std::nullopt : std::optional(GetRank(record));
     }
-    return false;
+    return GetRank(records.back());
   }
 
-  void ScanBucket(size_t bucket, uint32_t first, uint32_t last) {
-    ScanEntries(index_.GetBucketEntries(bucket, bucket + 1), first, last);
+  // `entries` are in rank order.
+  void ScanOrderedEntries(std::span<const RangeIndex::Entry> entries) {
+    while (!entries.empty() && GetRank(entries.front()) < GetBestRank(run_.interval.group)) {
+      const size_t count = std::min(entries.size(), kEntriesPerMask);
+      ScanEntries(entries.first(count));
+      entries = entries.subspan(count);
+    }
   }
 
-  // Finds the first of `entries` that improves the group's best link. It skips those whose offset
-  // in their bucket is not between the offsets of `first` and `last`. Returns whether all of
-  // `entries` are lighter than the best link afterwards.
-  bool ScanEntries(std::span<const RangeIndex::Entry> entries, uint32_t first, uint32_t last) {
+  // Offers the `entries` that leave the run's interval and are within its offsets.
+  void ScanEntries(std::span<const RangeIndex::Entry> entries) {
+    cost_ns_ += kNsPerList + kNsPerEntry * entries.size();
+    examined_count_ += entries.size();
     const uint32_t offset_mask = (1U << index_.bucket_shift()) - 1;
-    const uint32_t max_offset = (last - first) & offset_mask;
-    const Range interval = interval_;
-    const uint32_t limit = GetBestRank(interval.group) << index_.bucket_shift();
-    size_t count = 0;
-    for (; count < entries.size() && entries[count].rank_and_offset < limit; ++count) {
-      const RangeIndex::Entry entry = entries[count];
-      const bool is_in_range = ((entry.rank_and_offset - first) & offset_mask) <= max_offset;
-      const bool is_outgoing = !interval.ContainsPosition(entry.other_position);
-      if ((static_cast<int>(is_in_range) & static_cast<int>(is_outgoing)) != 0 &&
-          TryAcceptEntry(entry)) {
-        break;
+    const EntryFilter filter = {
+        .rank_and_offset_limit = GetBestRank(run_.interval.group) << index_.bucket_shift(),
+        .offset_mask = offset_mask,
+        .first_offset = run_.first_offset,
+        .max_offset_distance = (run_.last_offset - run_.first_offset) & offset_mask,
+        .first_position = run_.interval.first,
+        .max_position_distance = run_.interval.last - run_.interval.first};
+    for (size_t begin = 0; begin < entries.size(); begin += kEntriesPerMask) {
+      const auto part = entries.subspan(begin, std::min(kEntriesPerMask, entries.size() - begin));
+      for (uint64_t bits = filter.SelectEntries(part); bits != 0; bits &= bits - 1) {
+        const RangeIndex::Entry entry = part[std::countr_zero(bits)];
+        if (GetRank(entry) < GetBestRank(run_.interval.group)) TryAcceptEntry(entry);
       }
     }
-    cost_ns_ += kNsPerList + kNsPerEntry * count;
-    examined_count_ += std::min(count + 1, entries.size());
-    return count == entries.size();
   }
 
   bool TryAcceptEntry(RangeIndex::Entry entry) {
     cost_ns_ += kNsPerLookup;
     const auto is_in_group = [&](uint32_t position) {
-      return search_.intervals_.FindGroup(position, groups_) == interval_.group;
+      return search_.intervals_.FindGroup(position, groups_) == run_.interval.group;
     };
     const uint32_t rank = GetRank(entry);
-    if (is_in_group(entry.other_position) != is_outside_ || !search_.tier_.is_live().IsSet(rank) ||
-        search_.excluded_ranks_.contains(rank)) {
+    if (is_in_group(entry.other_position) != run_.is_outside ||
+        !search_.tier_.is_live().IsSet(rank) || search_.excluded_ranks_.contains(rank)) {
       return false;
     }
     // The entry's own site may be in a removed interval of another group.
     const Label label = (*search_.tier_.segment().labels)[rank];
     if (is_in_group(label.position_a.value) == is_in_group(label.position_b.value)) return false;
-    const std::atomic_ref best_rank(best_ranks_[interval_.group]);
+    const std::atomic_ref best_rank(best_ranks_[run_.interval.group]);
     for (uint32_t old_rank = best_rank.load(std::memory_order_relaxed); rank < old_rank;) {
       if (best_rank.compare_exchange_weak(old_rank, rank, std::memory_order_relaxed)) break;
     }
@@ -288,9 +360,8 @@ class TierSearch::Worker {
   SearchBudget& budget_;
   uint64_t cost_ns_ = 0;  // Not yet added to `budget_`.
   uint64_t examined_count_ = 0;
-  // Of the current SearchRange. It is entirely outside its group if `is_outside_`, else inside.
-  Range interval_ = {};
-  bool is_outside_ = false;
+  std::vector<NodeRun> runs_;
+  NodeRun run_ = {};  // The one being searched.
 };
 
 TierSearch::TierSearch(const Tier& tier, GroupIntervals& intervals)

@@ -4,6 +4,9 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
+#include <string>
+#include <vector>
 
 #include "graph/large_array.h"
 #include "graph/malloc_arenas.h"
@@ -49,6 +52,25 @@ TEST(MemoryUsageTest, FreePagesAreRetainedOnlyWhileMemoryIsPlentiful) {
   if (measure_retained_bytes(uint64_t{1} << 40) == 0) GTEST_SKIP() << "a sanitizer replaces malloc";
   EXPECT_LT(measure_retained_bytes(1 << 20), 4 << 20);
   EXPECT_GT(measure_retained_bytes(uint64_t{1} << 40), 16 << 20);
+}
+
+TEST(MemoryUsageTest, MallocIsTrimmedOnlyIfItHoldsMuchFreeMemory) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer replaces malloc";
+#endif
+  constexpr size_t kChunkBytes = 64 << 10;
+  // Frees alternate chunks, so that malloc cannot release them by itself.
+  const auto measure_trimmed_bytes = [](size_t free_bytes) {
+    std::vector<std::string> chunks(2 * free_bytes / kChunkBytes, std::string(kChunkBytes, 'x'));
+    for (size_t index = 0; index < chunks.size(); index += 2) std::string().swap(chunks[index]);
+    const auto resident_bytes = static_cast<int64_t>(GetResidentBytes());
+    TrimMallocIfWorthwhile(GetMappedArrayBytes() + GetRetainedArrayBytes());
+    return resident_bytes - static_cast<int64_t>(GetResidentBytes());
+  };
+  const std::array arrays = {MakeResidentArray(), MakeResidentArray(), MakeResidentArray()};
+  EXPECT_GT(measure_trimmed_bytes(32 << 20), 24 << 20);
+  malloc_trim(0);
+  EXPECT_LT(measure_trimmed_bytes(2 << 20), 1 << 20);
 }
 
 TEST(MemoryUsageTest, RebuildCountsOnceBeforeDuringAndAfterIt) {
