@@ -29,6 +29,15 @@ A stage of fewer than 4,096 updates now stays on its thread (`StageThreadLimit`)
 
 Wrong guess: that page faults or the release of an old base caused the slow stages. Installing a result takes 0.1 ms at most.
 
+With that rule and 8 threads, on a shared machine with a load average of 35; one run each:
+
+| Sites, updates per epoch, updates/s | Mean epoch, ms | p99 | Maximum | The index: mean, maximum | Peak bytes per site |
+|---|---|---|---|---|---|
+| 40M, 1,500, 50,000 | 11.8 | 22 | 36 | 5.2, 27 | 117 |
+| 115M, 4,500, 138,000 of an offered 150,000 | 26.9 | 56 | 107 | 8.2, 73 | 122 |
+
+The index has the largest remaining peaks, and path queries wait for it.
+
 ## Other changes
 
 | Change | Evidence | Own gain |
