@@ -63,6 +63,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [slot-loads](slot-loads.md): Slot loads that restarted forever
 - [rejoining](rejoining.md): Members that return with an old or empty disk
 - [restart-without-operator](restart-without-operator.md): Recovery elections with absent members, and resume tokens
+- [simultaneous-failures](simultaneous-failures.md): One timeout for the loss of a zone, and roles that leave starved nodes
 - [one-history](one-history.md): Timelines, witnesses and the census against a second history
 - [corruption-repair](corruption-repair.md): When a log member removes the records after corrupt bytes
 - [member-changes](member-changes.md): Adding and removing log members

@@ -52,9 +52,6 @@ std::optional<Address> RoutingTree::ChooseParent() const {
         monitor_.GetSilence(parents[index]) > 2 * timeouts_.probe_interval) {
       for (const NodeId node : parents | std::views::drop(index + 1)) monitor_.ExpectReply(node);
     }
-    if (index + 1 < parents.size() && monitor_.IsSuspected(parents[index])) {
-      monitor_.ExpectReply(parents[index + 1]);
-    }
     return Address{parents[index], ServiceKind::kGateway};
   }
   return std::nullopt;

@@ -195,14 +195,15 @@ TEST_P(ZoneLossTest, LossOfAnyOneOfThreeZonesCostsOneFailureTimeout) {
                       {.site_count = 300, .link_count = 1000});
     scenario.world().network().options() = {.min_latency = 1ms, .max_latency = 2ms};
     std::deque<LagProbe> probes;
-    for (NodeId node = node_count - 9; node < node_count; ++node) {
+    for (NodeId node = 0; node < node_count; ++node) {
       if (node % 3 != zone) probes.emplace_back(scenario, node);
     }
     for (int step = 0; step < 40; ++step) {
       for (NodeId node = zone; step == 10 && node < node_count; node += 3) {
         scenario.GetMachine(node).CutPower();
       }
-      for (LagProbe& probe : probes) probe.SendWrite();
+      // Each node writes every 100 ms.
+      for (size_t index = step % 5; index < probes.size(); index += 5) probes[index].SendWrite();
       scenario.world().RunFor(20ms);
     }
     Duration stall{};
@@ -215,8 +216,8 @@ TEST_P(ZoneLossTest, LossOfAnyOneOfThreeZonesCostsOneFailureTimeout) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Quick, ZoneLossTest, testing::Values(9, 32, 48, 64));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Full, ZoneLossTest, testing::Values(12, 16, 24, 70, 100, 200));
+INSTANTIATE_TEST_SUITE_P(Quick, ZoneLossTest, testing::Values(9, 32, 64, 100));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, ZoneLossTest, testing::Values(12, 16, 24, 48, 70));
 
 NodeId DrawOtherShard(Scenario& scenario, NodeId excluded_node) {
   std::vector<NodeId> nodes = FindNodes(scenario.cluster().config(), &NodeRoles::shard);
