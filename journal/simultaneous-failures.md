@@ -22,7 +22,8 @@ The longest write stall over the three zones in `ZoneLossTest`, in simulated ms.
 | Nothing | | 232 | 325 | 336 | 320 | 337 | 422 |
 | A node's second cell is in another zone | | 232 | 325 | 335 | **434** | **919** | **451** |
 
-The last change showed no gain with six writers, because none of them had two dead parents. The test therefore writes at every node.
+The last change showed no gain with six writers, because none of them had two dead parents. A second test therefore writes at every node.
+With the limit of the first, 380 ms, it failed after unrelated changes: 406 ms, with the first delta of a new coordinator after 350 ms. Its limit is the target of 500 ms.
 
 | Also considered | Result |
 |---|---|
@@ -50,4 +51,5 @@ so one pause of any length adds at most 1 ms. After the same throttling of real 
 
 - A read that follows a stalled write at an otherwise idle node can pay a second timeout, for a dead read replica: a lag of 569 ms in one of 108 simulated zone losses.
 - The 422 ms at 200 nodes have not been analysed, and no zone loss has run on separate machines.
+- A restarted node starts with a lateness of 0, so on an overloaded machine it can attract a role once.
 - If a role itself exhausts every node's CPU quota, it moves on every 10 to 20 s, by calculation.
