@@ -6,6 +6,7 @@ import time
 from contextlib import ExitStack, closing
 
 import pytest
+from cluster_processes import TIMEOUT_S
 from fault_cluster import poll_until
 from test_admission_limits import read_peak_mib
 
@@ -51,3 +52,22 @@ def test_buffers_stay_within_the_memory_limit(make_cluster, connection_count, ta
                 connection.sock.recv(1, socket.MSG_PEEK)
         poll_until(lambda: read_peak_mib(cluster) > MEMORY_LIMIT_MIB, timeout_s=3)
     assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
+
+
+def test_full_node_answers_a_connecting_subtree_by_the_size_of_its_result(make_cluster):
+    limit_mib = 400
+    cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    fill_with_path_graph(cluster)
+    tree_link_count = cluster.fetch_json(0)["link_count"]
+    assert tree_link_count > 500_000  # A full node grants the memory for about 420,000 links.
+
+    def connect_sites(*sites):
+        body = {"sites": [{"site": site} for site in sites]}
+        return cluster.send_request(0, "/v1/tree/connecting-subtree", body, timeout_s=TIMEOUT_S)
+
+    status, reply = connect_sites(0, 5000)
+    assert (status, reply.get("total_cost")) == (200, "5000"), reply
+    status, reply = connect_sites(0, tree_link_count)
+    assert status == 503 or reply.get("total_cost") == str(tree_link_count), reply
+    assert read_peak_mib(cluster) <= limit_mib

@@ -61,7 +61,10 @@ void TreeAnalysisServer::AnswerQuery(const Caller& caller, const SharedView& vie
     AnswerPaths(caller, view, *connecting);
   } else if (const auto* heaviest = std::get_if<HeaviestLinksQuery>(&query)) {
     const uint64_t limit = std::min(heaviest->limit, view->GetSummary().link_count);
-    ComputeOnPathLane(caller, /*is_short=*/false, limit, [view, limit] {
+    auto memory = CreateReservation();
+    if (auto error = memory->TryResize(limit * kBytesPerLink))
+      return context_.SendAnswer(caller, *std::move(error));
+    ComputeOnPathLane(caller, /*is_short=*/false, std::move(memory), [view, limit] {
       return EncodeAnswer(
           {.version = view->GetVersion(), .heaviest_links = FindHeaviestLinks(*view, limit)});
     });
@@ -80,31 +83,44 @@ void TreeAnalysisServer::AnswerPaths(const Caller& caller, const SharedView& vie
       return context_.SendAnswer(caller, std::move(answer));
     }
   }
-  ComputeOnPathLane(caller, /*is_short=*/query.max_link_count <= kMaxShortPathLinkCount,
-                    std::min(query.max_link_count, view->GetSummary().link_count),
-                    [view, query] { return FindPaths(*view, query, query.max_link_count); });
+  const bool is_short = query.max_link_count <= kMaxShortPathLinkCount;
+  auto memory = CreateReservation();
+  uint64_t link_count = std::min(query.max_link_count, view->GetSummary().link_count);
+  // A short path takes under 1 MB, and only one is computed at a time.
+  const std::optional<Error> refusal = memory->TryResize(is_short ? 0 : link_count * kBytesPerLink);
+  if (refusal) {
+    // Most results are far below their bound, so the search runs within what a full node grants.
+    link_count = std::min(link_count, MemoryAccount::kMaxOverdraftBytes / kBytesPerLink);
+    if (auto error = memory->TryResize(link_count * kBytesPerLink))
+      return context_.SendAnswer(caller, *std::move(error));
+  }
+  ComputeOnPathLane(caller, is_short, std::move(memory), [view, query, link_count, refusal] {
+    auto answer = FindPaths(*view, query, refusal ? link_count : query.max_link_count);
+    if (!answer && refusal && link_count < query.max_link_count) answer = *refusal;
+    return answer;
+  });
+}
+
+std::shared_ptr<MemoryReservation> TreeAnalysisServer::CreateReservation() const {
+  return std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(),
+                                             MemoryUse::kQuery);
 }
 
 void TreeAnalysisServer::ComputeOnPathLane(
-    const Caller& caller, bool is_short, uint64_t max_link_count,
+    const Caller& caller, bool is_short, std::shared_ptr<MemoryReservation> memory,
     std::function<Result<wire::ClusterMessage>()> compute_answer) {
   size_t& path_count = is_short ? short_path_count_ : long_path_count_;
   if (path_count >= (is_short ? kMaxShortPathCount : kMaxLongPathCount)) {
     return context_.SendAnswer(
         caller, context_.MakeOverloadError(fmt::format("{} pending paths", path_count)));
   }
-  const auto memory =
-      std::make_shared<MemoryReservation>(context_.runtime.GetMemoryAccount(), MemoryUse::kQuery);
-  // A short path takes under 1 MB, and only one is computed at a time.
-  if (auto error = memory->TryResize(is_short ? 0 : max_link_count * kBytesPerLink)) {
-    return context_.SendAnswer(caller, *std::move(error));
-  }
   ++path_count;
-  context_.ComputeOnLane(is_short ? Lane::kQuery : Lane::kLongPath, std::move(compute_answer),
-                         [this, caller, &path_count, memory](Result<wire::ClusterMessage> answer) {
-                           --path_count;
-                           context_.SendAnswer(caller, std::move(answer));
-                         });
+  context_.ComputeOnLane(
+      is_short ? Lane::kQuery : Lane::kLongPath, std::move(compute_answer),
+      [this, caller, &path_count, memory = std::move(memory)](Result<wire::ClusterMessage> answer) {
+        --path_count;
+        context_.SendAnswer(caller, std::move(answer));
+      });
 }
 
 }  // namespace spantree

@@ -24,7 +24,10 @@ class TreeAnalysisServer {
   // Query is a PathQuery or a ConnectingSubtreeQuery.
   template <class Query>
   void AnswerPaths(const Caller& caller, const SharedView& view, const Query& query);
-  void ComputeOnPathLane(const Caller& caller, bool is_short, uint64_t max_link_count,
+  std::shared_ptr<MemoryReservation> CreateReservation() const;
+  // Holds `memory` until the answer is sent.
+  void ComputeOnPathLane(const Caller& caller, bool is_short,
+                         std::shared_ptr<MemoryReservation> memory,
                          std::function<Result<wire::ClusterMessage>()> compute_answer);
 
   QueryContext& context_;
