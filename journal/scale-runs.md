@@ -129,3 +129,4 @@ tree changes took 2.8 to 3.7 s there over HTTP, and one from Python 16 s, which 
 the drain rate, the import time and the restart time of the full graph on 12 nodes of 8 cores, and which stage decides the slowest epochs there?
 
 The second run asks whether the paced jobs and the rarer merge among slots have removed the slow state, and what overlapped epochs gain when each role has its own cores.
+The third asks for the 5-minute lag and sustained rate, and alternates drains with and without the overlap, each after a restart.
