@@ -58,7 +58,7 @@ paths:
   /v1/updates:
     post:
       operationId: applyUpdates
-      summary: Store up to 100,000 updates atomically
+      summary: Store up to 1,000,000 updates atomically
       security: [{token: [write]}, {}]
       parameters:
         - $ref: "#/components/parameters/Names"
@@ -93,7 +93,7 @@ paths:
                 updates:
                   type: array
                   description: Empty only with an offset
-                  maxItems: 100000
+                  maxItems: 1000000
                   items: {$ref: "#/components/schemas/Update"}
             example:
               updates:
@@ -381,7 +381,7 @@ paths:
   /v1/what-if:
     post:
       operationId: runWhatIf
-      summary: The effect that up to 100,000 updates would have on the tree; nothing is stored
+      summary: The effect that up to 1,000,000 updates would have on the tree; nothing is stored
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/Consistency"
@@ -406,7 +406,7 @@ paths:
               type: object
               required: [updates]
               properties:
-                updates: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Update"}}
+                updates: {type: array, minItems: 1, maxItems: 1000000, items: {$ref: "#/components/schemas/Update"}}
             example:
               updates:
                 - {op: delete, link_id: 2}
@@ -427,7 +427,7 @@ paths:
   /v1/no-ops:
     get:
       operationId: getNoOps
-      summary: The deletes and reprices of absent links among up to 100,000 recent versions
+      summary: The deletes and reprices of absent links among up to 1,000,000 recent versions
       parameters:
         - {name: first_version, in: query, required: true, example: 1, schema: {type: integer, format: int64, minimum: 1}}
         - {name: version, in: query, required: true, example: 4, schema: {type: integer, format: int64, minimum: 1}}

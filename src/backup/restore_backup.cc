@@ -70,7 +70,7 @@ void WriteUpdates(BackupClient& client, BackupReader& backup, uint64_t begin, ui
   // Ordinary epochs need more memory than a bulk import has needed in the backup's cluster. A run
   // rebuilds the forest, so a small one must exceed the preceding updates. `stored_count` has no
   // effect on the choice, so that a resumed restore also uses a run.
-  const auto min_bulk_count = std::clamp<uint64_t>(begin, kMaxUpdatesPerRequest, kMinBulkRowCount);
+  const auto min_bulk_count = std::clamp<uint64_t>(begin, kUpdatesPerBatch, kMinBulkRowCount);
   if (end - begin >= min_bulk_count) options.bulk_start_row = 0;
   const RowSource source{[&](size_t max_count) {
                            const size_t count = std::min(max_count, remaining_count);

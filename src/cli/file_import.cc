@@ -69,6 +69,7 @@ class FileImport {
     if (input.is_seekable()) {
       ProgressReporter progress("validating");
       file_rows_ = ValidateCsvFile(input, options_.csv, [&](uint64_t row_count) {
+        CheckAtomicRowCount(row_count - std::min(row_count, skipped_row_count_));
         progress.ReportRows(row_count, input.GetReadFraction());
       });
       CheckSkippedRowCount(file_rows_->row_count);
@@ -96,6 +97,13 @@ class FileImport {
     if (skipped_row_count_ <= row_count) return;
     throw InputError(
         fmt::format("cannot skip {} rows: the input has {}", skipped_row_count_, row_count));
+  }
+
+  void CheckAtomicRowCount(uint64_t row_count) const {
+    if (!options_.is_atomic || row_count <= kMaxUpdatesPerRequest) return;
+    throw InputError(fmt::format(
+        "the input has more than {} rows, which is the limit of --atomic; divide it, or omit the flag",
+        kMaxUpdatesPerRequest));
   }
 
   SessionId OpenSessionOnce() {
@@ -128,6 +136,12 @@ class FileImport {
       remaining_count -= rows.size();
     }
     job_->CheckResumedRows();
+    if (options_.is_atomic && !reader.IsAtEnd()) {
+      throw InputError(fmt::format(
+          "an interrupted run without --atomic has stored {} rows of this input; pass --restart to "
+          "apply all rows as one request, or omit --atomic to resume",
+          resumed_row_count));
+    }
     skipped_row_count_ += resumed_row_count;
     fmt::print(stderr,
                "resuming after row {} of an interrupted run; --restart applies all rows again\n",
@@ -157,7 +171,7 @@ class FileImport {
 
   size_t GetRowsPerRequest(bool is_bulk) const {
     return options_.rows_per_request.value_or(is_bulk ? kRowsPerBulkRequest
-                                                      : kMaxUpdatesPerRequest);
+                                                      : kUpdatesPerBatch);
   }
 
   // Precedes the sending of the first `row_count` rows after the skipped ones.
@@ -185,6 +199,7 @@ class FileImport {
   // Of a pipe, enough rows to choose a bulk run, or else to check the first request.
   size_t GetPrefetchedRowCount() const {
     if (file_rows_) return 0;
+    if (options_.is_atomic) return kMaxUpdatesPerRequest + 1;
     return options_.is_bulk ? options_.rows_per_request.value_or(kRowsPerBulkRequest)
                             : kMinBulkRowCount;
   }
@@ -196,6 +211,7 @@ class FileImport {
         file_rows_
             ? RowSummary{file_rows_->row_count - skipped_row_count_, file_rows_->has_only_puts}
             : RowSummary{prefetched_rows.size(), std::ranges::all_of(prefetched_rows, is_put)};
+    CheckAtomicRowCount(rows.row_count);
     PrepareRows(rows.row_count);
     // Only now, so that a refused command leaves the job's count.
     if (job_ && options_.restarts_job) job_->StartJob();

@@ -33,6 +33,7 @@ struct ImportOptions {
   uint64_t skipped_row_count = 0;
   std::optional<size_t> rows_per_request;
   std::optional<bool> is_bulk;
+  bool is_atomic = false;
 };
 
 }  // namespace spantree

@@ -49,6 +49,16 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
   command.add_flag_function(
       "--bulk,!--no-bulk", [&](int64_t count) { options.is_bulk = count > 0; },
       "Make the puts visible at the end, in one epoch; by default for a large input of puts");
+  command
+      .add_flag_callback(
+          "--atomic",
+          [&] {
+            options.is_atomic = true;
+            options.is_bulk = false;
+            options.rows_per_request = kMaxUpdatesPerRequest;
+          },
+          "Store the input as one request, or nothing; at most 1000000 rows")
+      ->excludes("--batch-rows", "--bulk");
 }
 
 void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string& description) {

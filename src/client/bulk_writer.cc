@@ -10,7 +10,7 @@ namespace {
 namespace asio = boost::asio;
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMaxPendingRows = 8 * kMaxUpdatesPerRequest;
+constexpr size_t kMaxPendingRows = 8 * kUpdatesPerBatch;
 // Well below the attempt timeout, and the time for which the log holds an early sequence.
 constexpr auto kTargetBulkLatency = std::chrono::milliseconds(200);
 constexpr double kWindowStep = 0.25;
@@ -113,7 +113,7 @@ class BulkWriter {
   // Outside a run, a request is pending until its epoch commits, so the pending rows limit the size
   // of epochs and with it the throughput.
   size_t GetWindow() const {
-    const size_t limit = std::min(kMaxPipelinedWrites, kMaxPendingRows / options_.rows_per_request);
+    const size_t limit = std::clamp<size_t>(kMaxPendingRows / options_.rows_per_request, 1, kMaxPipelinedWrites);
     return IsInBulkRun() ? std::min(limit, static_cast<size_t>(bulk_window_)) : limit;
   }
 

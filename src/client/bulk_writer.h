@@ -32,7 +32,7 @@ struct BulkWriteReport {
 };
 
 struct BulkWriteOptions {
-  size_t rows_per_request = kMaxUpdatesPerRequest;
+  size_t rows_per_request = kUpdatesPerBatch;
   // Rows that the caller has already taken from the reader. They are sent first.
   std::span<const Update> prefetched_rows;
   // The rows after this many are sent as a bulk run.

@@ -22,6 +22,7 @@ constexpr Duration kAnalysisAllowance = std::chrono::seconds(1);
 // A node answers or refuses a what-if or a connecting subtree within this time. An earlier retry
 // would repeat its work.
 constexpr Duration kWhatIfAllowance = std::chrono::seconds(6);
+constexpr Duration kWhatIfAllowancePerUpdate = std::chrono::microseconds(20);  // Beyond a batch.
 
 std::string FormatSingleQueryTarget(const Query& query) {
   if (const auto* in_tree = std::get_if<InTreeQuery>(&query)) {
@@ -93,12 +94,13 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   });
 }
 
-awaitable<Result<WhatIfResult>> FetchWhatIf(Transport& transport, std::string_view body) {
+awaitable<Result<WhatIfResult>> FetchWhatIf(Transport& transport, std::string_view body, size_t update_count) {
   if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   const HttpRequest request{"POST", AppendReadOptions("/v1/what-if", transport.GetReadOptions()),
                             GetContentType(transport.options().update_encoding), body};
+  const Duration allowance = kWhatIfAllowance + CountUpdatesBeyondBatch(update_count) * kWhatIfAllowancePerUpdate;
   const auto response = co_await transport.SendWithRetries(
-      request, transport.GetAttemptTimeout(body.size()) + kWhatIfAllowance, nullptr);
+      request, transport.GetAttemptTimeout(body.size()) + allowance, nullptr);
   Result<WhatIfResult> result = ParseResponse(response, ParseWhatIf);
   if (result) transport.RaiseVersionFloor(result->change.version);
   co_return result;
@@ -180,7 +182,7 @@ void Client::AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> ca
 void Client::RunWhatIf(std::span<const Update> updates, Callback<WhatIfResult> callback) {
   std::string body = FormatWriteBody(updates, transport_->options().update_encoding);
   transport_->Spawn(
-      [&transport = *transport_, body = std::move(body)] { return FetchWhatIf(transport, body); },
+      [&transport = *transport_, body = std::move(body), count = updates.size()] { return FetchWhatIf(transport, body, count); },
       std::move(callback));
 }
 

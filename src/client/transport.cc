@@ -6,6 +6,7 @@
 #include "format/fields.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
+#include "graph/update.h"
 
 namespace spantree {
 namespace {
@@ -81,6 +82,10 @@ Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, siz
 bool IsRetryable(wire::ErrorCode code) {
   return code == wire::OVERLOADED || code == wire::UNAVAILABLE || code == wire::DISK_FULL ||
          code == wire::MEMORY_FULL || code == wire::OUTCOME_UNKNOWN || code == wire::TIMEOUT;
+}
+
+bool IsRetryable(wire::ErrorCode code, size_t update_count) {
+  return IsRetryable(code) && (code != wire::MEMORY_FULL || update_count <= kUpdatesPerBatch);
 }
 
 Transport::Transport(asio::io_context& io_context, ClientOptions options)

@@ -23,6 +23,8 @@ struct RetryState {
 };
 
 bool IsRetryable(wire::ErrorCode code);
+// For a write or a what-if. MEMORY_FULL is final beyond a batch: the node is too small for it.
+bool IsRetryable(wire::ErrorCode code, size_t update_count);
 
 class Transport : public std::enable_shared_from_this<Transport> {
  public:

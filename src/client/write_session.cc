@@ -14,7 +14,7 @@ namespace {
 constexpr auto kRetryDelayPerBodyByte = std::chrono::nanoseconds(20);
 // The time that a write takes follows its update count, whatever its encoding.
 constexpr size_t kNominalBytesPerUpdate = 50;
-// One binary request of 100,000 updates.
+// One binary request of kUpdatesPerBatch updates.
 constexpr size_t kInitialWindowBytes = 4 << 20;
 constexpr size_t kMaxWindowBytes = size_t{1} << 30;
 constexpr size_t kMinLargeBodyBytes = 64 << 10;
@@ -61,7 +61,7 @@ void WriteSession::Write(std::string body, size_t update_count, const WriteOptio
                                                          options.site_names.size());
   body += options.site_names;
   writes_.push_back({std::move(body), std::move(callback), timeout, FormatParameters(options),
-                     update_count > 0, options.bulk_role != BulkRole::kNone});
+                     update_count, options.bulk_role != BulkRole::kNone});
   Advance();
 }
 
@@ -157,7 +157,7 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
         if (range) {
           write.state = State::kAcknowledged;
           retry_state_ = {};
-          if (write.has_updates) {
+          if (write.update_count > 0) {
             transport_->RaiseVersionFloor(range->last);
             has_written_ = true;
           }
@@ -187,7 +187,7 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);
   const auto latency = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
   AdjustWindow(write.body.size(), latency, response.has_value());
-  if (response && !write.has_updates) co_return VersionRange();
+  if (response && write.update_count == 0) co_return VersionRange();
   co_return ParseResponse(response, ParseVersionRange);
 }
 
@@ -207,10 +207,10 @@ void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, co
   write.awaits_next_run = error.code == wire::OVERLOADED && write.is_bulk;
   write.may_be_applied |= HasUnknownOutcome(error.code);
   if (failure_ && sequence >= failure_->sequence) return;
-  if (IsRetryable(error.code) && is_retry_scheduled_) return;
+  const bool is_retryable = IsRetryable(error.code, write.update_count);
+  if (is_retryable && is_retry_scheduled_) return;
 
-  const auto delay =
-      IsRetryable(error.code) ? transport_->ScheduleRetry(retry_state_) : std::nullopt;
+  const auto delay = is_retryable ? transport_->ScheduleRetry(retry_state_) : std::nullopt;
   if (!delay) {
     failure_ = Failure{sequence, error};
     return;

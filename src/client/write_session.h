@@ -34,7 +34,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     Callback<VersionRange> callback;
     Duration timeout;
     std::string parameters;  // Of the URL, after session and sequence.
-    bool has_updates = true;
+    size_t update_count = 0;
     bool is_bulk = false;
     State state = State::kWaiting;
     bool may_be_applied = false;

@@ -12,7 +12,15 @@
 
 namespace spantree {
 
-inline constexpr size_t kMaxUpdatesPerRequest = 100'000;
+inline constexpr size_t kMaxUpdatesPerRequest = 1'000'000;
+// Clients divide an input that need not be atomic into requests of this size. The fixed timeouts
+// and memory reserves of a node cover such a request. A larger one gets more time, and is admitted
+// only if the replicas have the memory for it.
+inline constexpr size_t kUpdatesPerBatch = 100'000;
+
+constexpr uint64_t CountUpdatesBeyondBatch(uint64_t update_count) {
+  return update_count > kUpdatesPerBatch ? update_count - kUpdatesPerBatch : 0;
+}
 
 enum class Operation : uint8_t { kPut, kDelete, kReprice };
 

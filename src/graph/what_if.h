@@ -9,7 +9,9 @@
 namespace spantree {
 
 struct WhatIfQuery {
-  std::vector<Update> updates;  // From 1 to kMaxUpdatesPerRequest.
+  uint32_t update_count = 0;  // From 1 to kMaxUpdatesPerRequest.
+  // As from EncodeUpdates. Only a background lane decodes them.
+  std::string encoded_updates;
 };
 
 struct WhatIfResult {
@@ -17,7 +19,7 @@ struct WhatIfResult {
   TreeSummary after;
   // Both its versions are the base version. Each list of SplitByKind is ordered by link id.
   TreeChange change;
-  std::vector<uint32_t> no_op_indexes;  // Into WhatIfQuery::updates; ascending.
+  std::vector<uint32_t> no_op_indexes;  // Into the updates; ascending.
 
   friend bool operator==(const WhatIfResult&, const WhatIfResult&) = default;
 };

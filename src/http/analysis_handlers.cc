@@ -60,7 +60,7 @@ Awaitable<Result<AnalysisResult>> FindPaths(Connection& connection, Query query,
   co_return result;
 }
 
-Awaitable<Result<AnalysisResult>> CallAnalysis(Connection& connection, const AnalysisQuery& query,
+Awaitable<Result<AnalysisResult>> CallAnalysis(Connection& connection, AnalysisQuery query,
                                                ReadPoint point) {
   if (const auto* path = std::get_if<PathQuery>(&query)) {
     return FindPaths(connection, *path, /*site_count=*/2, point);
@@ -71,7 +71,7 @@ Awaitable<Result<AnalysisResult>> CallAnalysis(Connection& connection, const Ana
   if (std::holds_alternative<HeaviestLinksQuery>(query)) {
     return CallWithPathPermit(connection, query, point, /*is_short=*/false);
   }
-  return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, point);
+  return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, std::move(query), point);
 }
 
 Awaitable<Error> DescribeAbsentSite(Connection& connection, SiteId site, Version version) {
@@ -99,8 +99,9 @@ Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQu
                                               ReadOptions options) {
   const auto point = co_await ResolveLocalVersion(connection, options);
   if (!point) co_return point.error();
-  Result<AnalysisResult> result = co_await CallAnalysis(connection, query, *point);
   const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
+  auto call = CallAnalysis(connection, std::move(query), *point);
+  Result<AnalysisResult> result = co_await std::move(call);
   if (result && has_version) connection.RaiseVersionFloor(result->version);
   if (result && result->absent_site) {
     co_return co_await DescribeAbsentSite(connection, *result->absent_site, result->version);
@@ -129,7 +130,7 @@ HandlerResult AnswerAnalysis(
 }
 
 HandlerResult HandleWhatIf(Connection& connection, Request& request) {
-  const auto scenario = co_await ParseUpdatesBody(connection, request);
+  auto scenario = co_await ParseUpdatesBody(connection, request);
   if (!scenario) co_return MakeErrorResponse(scenario.error());
   const bool inserts_names = request.target.GetFlag("names") && !scenario->site_names.empty();
   // The router inserts only the stored names.
@@ -140,7 +141,7 @@ HandlerResult HandleWhatIf(Connection& connection, Request& request) {
     return InsertSiteNames(FormatWhatIf(result.what_if), names);
   };
   HandlerResult answer = AnswerAnalysis(
-      connection, request, WhatIfQuery{DecodeUpdates(scenario->encoded_updates)}, format_body);
+      connection, request, WhatIfQuery{scenario->update_count, std::move(scenario->encoded_updates)}, format_body);
   co_return co_await std::move(answer);
 }
 

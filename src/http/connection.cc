@@ -91,10 +91,26 @@ std::optional<Error> Connection::ReserveBytes(size_t byte_count) {
   if (is_excess_reader_ && byte_count >= kMinRefusableResponseBytes) return DescribeReaderLimit();
   const size_t limit = GetMaxBufferedBytes();
   // A result of any size has to succeed on an idle node.
-  if (!result_reservation_->TryResize(std::min(byte_count, limit / 2))) {
+  const size_t excess_body_bytes =
+      std::max(body_reservation_->amount(), context_.options.max_body_bytes) -
+      context_.options.max_body_bytes;
+  const size_t max_bytes = limit / 2 - excess_body_bytes;
+  if (!result_reservation_->TryResize(std::min(byte_count, max_bytes))) {
     return DescribeLimit(limit, "buffered bytes");
   }
+  return ReserveWorkingMemory(byte_count);
+}
+
+std::optional<Error> Connection::ReserveWorkingMemory(size_t byte_count) {
   return memory_reservation_->TryResize(body_bytes_ + byte_count);
+}
+
+// Any body within its route's limit has to succeed on an idle node.
+std::optional<Error> Connection::ReserveBufferedBody(size_t byte_count) {
+  const size_t limit = GetMaxBufferedBytes();
+  const size_t max_bytes = std::max(limit / 2, context_.options.max_body_bytes);
+  if (body_reservation_->TryResize(std::min(byte_count, max_bytes))) return std::nullopt;
+  return DescribeLimit(limit, "buffered bytes");
 }
 
 std::optional<Error> Connection::ReserveStream() {
@@ -130,7 +146,7 @@ Error Connection::DescribeReaderLimit() const {
 // The Api limits the time of each call, but not their sum.
 Connection::Clock::time_point Connection::StartApiCall() {
   if (first_call_time_ && request_class_ != RequestClass::kStream) {
-    return *first_call_time_ + context_.options.call_sequence_timeout;
+    return *first_call_time_ + context_.options.call_sequence_timeout + call_allowance_;
   }
   first_call_time_ = Clock::now();
   return *first_call_time_ + kApiCallTimeout;
@@ -209,6 +225,7 @@ Awaitable<> Connection::ServeRequests() {
     stream_reservation_.TryResize(0);
     active_request_.reset();
     first_call_time_.reset();
+    call_allowance_ = {};
     reads_at_version_floor_ = false;
     deadline_ = Clock::now() + context_.options.idle_timeout;
   }
@@ -228,7 +245,7 @@ Awaitable<bool> Connection::AcceptTls() {
 Awaitable<bool> Connection::ServeRequest() {
   Parser parser;
   parser.header_limit(kMaxHeaderBytes);
-  parser.body_limit(context_.options.max_body_bytes);
+  parser.body_limit(boost::none);  // AdmitRequest sets that of the route.
   is_head_request_ = false;
   error_code error;
   while ((error = ParseHeader(parser)) == http::error::need_more) {
@@ -259,7 +276,7 @@ Awaitable<bool> Connection::ServeRequest() {
   }
   if (IsMalformedRequest(error)) co_return co_await RejectRequest(DescribeReadError(error));
   if (error) co_return false;
-  body_reservation_->TryResize(message.body().size());
+  body_reservation_->TryResize(std::min(message.body().size(), body_reservation_->amount()));
 
   deadline_ = Clock::time_point::max();
   std::optional<Response> response = co_await RunHandler(message, std::move(*target));
@@ -300,7 +317,7 @@ error_code Connection::ParseHeader(Parser& parser) {
   return error == http::error::need_more ? http::error::bad_field : error;
 }
 
-Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
+Result<RequestTarget> Connection::AdmitRequest(Parser& parser) try {
   if (const auto error = CheckRunning()) return *error;
   const HttpServerOptions& options = context_.options;
   const http::request_header<>& header = parser.get();
@@ -308,7 +325,11 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
   const AccessHeaders access_headers{header[http::field::host], header[http::field::origin],
                                      header["Sec-Fetch-Site"], header["X-Requested-With"],
                                      header[http::field::authorization]};
-  const auto [access, request_class] = GetRoutePolicy(header.method_string(), target);
+  const auto [access, request_class, takes_updates] = GetRoutePolicy(header.method_string(), target);
+  max_body_bytes_ = takes_updates ? options.max_updates_body_bytes : options.max_body_bytes;
+  if (parser.content_length().value_or(0) > max_body_bytes_)
+    return DescribeReadError(http::error::body_limit);
+  parser.body_limit(max_body_bytes_);
   if (const auto error = CheckAccess(options, access, access_headers)) return *error;
   if (const auto error = CheckGeneration(options, header["Spantree-Min-Generation"])) return *error;
   authorization_ = access_headers.authorization;
@@ -321,9 +342,8 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
   if (parser.is_done()) return target;
   // Otherwise a client without a token could occupy the buffers.
   if (access == Access::kPublic) return Error{wire::INVALID_ARGUMENT, "this path takes no body"};
-  if (!body_reservation_->TryResize(parser.content_length().value_or(options.max_body_bytes))) {
-    return DescribeLimit(GetMaxBufferedBytes(), "buffered bytes");
-  }
+  if (auto error = ReserveBufferedBody(parser.content_length().value_or(options.max_body_bytes)))
+    return *std::move(error);
   return target;
 } catch (const InputError& error) {
   return Error{wire::INVALID_ARGUMENT, error.what()};
@@ -337,7 +357,7 @@ Awaitable<Result<error_code>> Connection::ReadBody(Parser& parser) {
     const std::array<std::string_view, 3> buffers = {"HTTP/1.1 100 Continue\r\n\r\n"};
     co_await WriteBuffers(buffers);
   }
-  const size_t max_body_bytes = parser.content_length().value_or(context_.options.max_body_bytes);
+  const size_t max_body_bytes = parser.content_length().value_or(max_body_bytes_);
   const size_t buffer_bytes = std::min(kBodyReadBytes, max_body_bytes);
   parser.eager(true);
   error_code error;
@@ -347,6 +367,10 @@ Awaitable<Result<error_code>> Connection::ReadBody(Parser& parser) {
       deadline_ = Clock::now() + context_.options.transfer_timeout;
       // The last read of a part can pass its end by the size of the buffer.
       body_bytes_ = std::min(next_part_offset + buffer_bytes, max_body_bytes) + buffer_bytes;
+      // Only a chunked body grows beyond its first reservation.
+      if (offset > body_reservation_->amount()) {
+        if (const auto refusal = ReserveBufferedBody(offset)) co_return *refusal;
+      }
       memory_reservation_->MarkAllocated();
       if (const auto refusal = memory_reservation_->TryResize(body_bytes_)) co_return *refusal;
       // Beast reads no more than the buffer's spare capacity, or 512 bytes, at a time.
@@ -365,7 +389,7 @@ Error Connection::DescribeReadError(error_code error) const {
     return Error{wire::TOO_LARGE, fmt::format("{} exceeds {} bytes", part, limit)};
   };
   if (error == http::error::body_limit) {
-    return describe("the request body", context_.options.max_body_bytes);
+    return describe("the request body", max_body_bytes_);
   }
   if (error == http::error::header_limit) return describe("the request header", kMaxHeaderBytes);
   if (error == http::error::buffer_overflow) {

@@ -30,6 +30,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Declares the memory that the handler now holds besides the request body, in place of the amount
   // declared before. A response replaces it. Returns the refusal if the node cannot afford it.
   std::optional<Error> ReserveBytes(size_t byte_count);
+  // The same for memory that no slow client can make it keep. It does not count as buffered bytes.
+  std::optional<Error> ReserveWorkingMemory(size_t byte_count);
+  // Adds `allowance` to the time for all Api calls of the request.
+  void ExtendCallTimeout(Duration allowance) { call_allowance_ = allowance; }
   // A handler calls this before the work for a streamed response.
   std::optional<Error> ReserveStream();
   // Returns UNAVAILABLE once the node is shutting down.
@@ -103,6 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void PostBulkWork(Task task);
   void StartReservations(RequestClass request_class);
   size_t GetMaxBufferedBytes() const;
+  std::optional<Error> ReserveBufferedBody(size_t byte_count);
   Error DescribeReaderLimit() const;
 
   Awaitable<> ServeRequests();
@@ -115,7 +120,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns need_more until the read buffer holds the whole header.
   boost::system::error_code ParseHeader(Parser& parser);
   // Decides before the body is read.
-  Result<RequestTarget> AdmitRequest(const Parser& parser);
+  Result<RequestTarget> AdmitRequest(Parser& parser);
   // Returns the refusal of the request, or the connection's error code.
   Awaitable<Result<boost::system::error_code>> ReadBody(Parser& parser);
   Error DescribeReadError(boost::system::error_code error) const;
@@ -157,10 +162,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<Reservation> result_reservation_;
   std::optional<MemoryReservation> memory_reservation_;  // For the body and the result.
   uint64_t body_bytes_ = 0;
+  size_t max_body_bytes_ = 0;  // Of the request's route.
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
   std::optional<Clock::time_point> first_call_time_;
+  Duration call_allowance_{};
   std::string authorization_;
   bool keep_alive_ = false;
   bool is_head_request_ = false;

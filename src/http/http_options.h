@@ -50,6 +50,8 @@ struct HttpServerOptions {
   size_t max_buffered_read_bytes = max_buffered_bytes;  // Replaces it for all classes but kWrite.
   // The tree changes that watches are sending; more than a forest replica's default history.
   size_t max_change_bytes = 128 << 20;
+  // Replaces max_body_bytes for a write and a what-if.
+  size_t max_updates_body_bytes = 8 * max_body_bytes;
   // Between two requests.
   Duration idle_timeout = std::chrono::seconds(60);
   // For a header that has begun; for the first one and the TLS handshake, since the connection.

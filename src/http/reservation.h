@@ -29,6 +29,8 @@ class Reservation {
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { TryResize(0); }
 
+  uint64_t amount() const { return amount_; }
+
   // Fails, without effect, if growing would take the node above its limit, or the client above
   // three quarters of it.
   bool TryResize(uint64_t amount) {

@@ -217,7 +217,9 @@ HandlerResult ReturnResponse(Response response) { co_return response; }
 
 RoutePolicy GetRoutePolicy(std::string_view method, const RequestTarget& target) {
   const Route* route = FindRoute(method, target.path());
-  return route != nullptr ? RoutePolicy{route->access, ClassifyRoute(*route)} : RoutePolicy();
+  if (route == nullptr) return {};
+  return {route->access, ClassifyRoute(*route),
+          route->handle == HandleUpdates || route->handle == HandleWhatIf};
 }
 
 std::vector<RouteName> ListRoutes() {

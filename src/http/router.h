@@ -20,6 +20,7 @@ HandlerResult ReturnResponse(Response response);
 struct RoutePolicy {
   Access access = Access::kRead;
   RequestClass request_class = RequestClass::kQuery;
+  bool takes_updates = false;
 };
 
 // Of the route that RouteRequest selects; the default if there is none.

@@ -6,9 +6,13 @@
 #include "format/json_sources.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
+#include "rpc/timeouts.h"
 
 namespace spantree {
 namespace {
+
+// The parsed updates, and their encoded and packed forms.
+constexpr size_t kWorkingBytesPerUpdate = 160;
 
 // Without the parameter `names`, a site that may be a name is refused.
 CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector& names) {
@@ -117,6 +121,17 @@ std::string_view ParseAppendedNames(const Request& request, bool checks_names,
   return body.substr(0, offset);
 }
 
+// Much faster than parsing. It can be too high for a body with blank lines or unusual names.
+size_t EstimateUpdateCount(const Request& request) {
+  std::string_view body = request.body;
+  body.remove_suffix(std::min(GetAppendedByteCount(request), body.size()));
+  if (request.encoding == UpdateEncoding::kBinary) return ValidateEncodedUpdates(body);
+  // A JSON object can span several lines.
+  const size_t start = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
+  if (start != body.npos && body[start] == '{') return std::ranges::count(body, '{');
+  return std::max(std::ranges::count(body, '\n'), std::ranges::count(body, '\r'));
+}
+
 // Leaves `encoded_updates` empty for a binary body, which the caller moves there.
 Result<WriteRequest> ParseWriteRequest(const Request& request, SiteNameCollector names) {
   const bool checks_appended_names = request.target.GetFlag("check_appended_names");
@@ -179,11 +194,20 @@ HandlerResult HandleCloseSession(Connection& connection, Request& request) {
 }
 
 Awaitable<Result<WriteRequest>> ParseUpdatesBody(Connection& connection, Request& request) {
-  // Validating the largest valid binary body takes less than 1 ms.
+  // Validating a binary body of 4 MiB takes less than 1 ms.
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
   const size_t name_byte_count = GetAppendedByteCount(request);
   const bool is_bulk = request.body.size() >= (is_binary ? 4 << 20 : kMinBulkBodyBytes) ||
                        name_byte_count >= kMinBulkBodyBytes;
+  if (request.body.size() >= kMinBulkBodyBytes) {
+    const auto count =
+        co_await connection.RunWork<size_t>(is_bulk, [&] { return EstimateUpdateCount(request); });
+    // The parser reports the error of an invalid body, and stops at the limit.
+    const size_t max_count = count ? std::min(*count, kMaxUpdatesPerRequest) : 0;
+    if (const auto error = connection.ReserveWorkingMemory(max_count * kWorkingBytesPerUpdate))
+      co_return *error;
+    connection.ExtendCallTimeout(Timeouts::GetLargeRequestAllowance(max_count));
+  }
   auto write =
       co_await ParseWithSiteNames<WriteRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
         return ParseWriteRequest(request, MakeSiteNameCollector(request.target, resolver));

@@ -33,9 +33,6 @@ struct PutBudget {
   bool is_serving = true;  // False if the replica is silent or lags: no newer budget is due.
 };
 
-// A node keeps its free pages released as far as a request of this size needs the memory.
-inline constexpr uint64_t kMaxUpdatesWithoutRelease = 100'000;
-
 // How many puts the replicas have the memory for. A stored put can never be refused, so a replica
 // that lacks its memory would fail again at each start.
 struct PutLimit {

@@ -24,6 +24,13 @@ uint64_t ComputeRequestHash(const wire::WriteProposal& write) {
   return write.has_source_offset() ? ComputeChecksum(write.source_offset(), hash) : hash;
 }
 
+// The nodes reserve the memory for an epoch of one batch. Further updates need about as much as puts
+// during their epoch, so admission control counts them as puts.
+uint64_t CountAdmittedPuts(const wire::WriteProposal& write) {
+  return std::max(CountPayloadPuts(write.encoded_updates()),
+                  CountUpdatesBeyondBatch(write.update_count()));
+}
+
 // An insertion would double the capacity, which the log's cache does not account for.
 std::string JoinPayload(std::string_view prefix, std::string_view body) {
   std::string payload;
@@ -35,7 +42,7 @@ std::string JoinPayload(std::string_view prefix, std::string_view body) {
 }  // namespace
 
 void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
-  const uint64_t put_count = CountPayloadPuts(write.encoded_updates());
+  const uint64_t put_count = CountAdmittedPuts(write);
   const size_t byte_count = sizeof(QueuedWrite) + write.ByteSizeLong();
   const TimePoint deadline = rpc_.runtime().GetTime() + kReportWaitTimeout;
   queued_write_bytes_ += byte_count;
@@ -43,7 +50,8 @@ void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
 }
 
 bool Sequencer::RequestFreePages(uint64_t put_count) {
-  if (put_count <= kMaxUpdatesWithoutRelease) return false;
+  // A node keeps its free pages released as far as a batch needs the memory.
+  if (put_count <= kUpdatesPerBatch) return false;
   const LogState& tail = UpdateTailState();
   const std::optional<Error> refusal = put_admission_.CheckPuts(
       put_count, tail.last_header(), GetGapEnd(tail.restore().lost_versions()));
@@ -172,8 +180,14 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;
-  if (put_refusal_ && put_count > 0) return put_refusal_;
-  return put_admission_.CheckPuts(put_count, last, gap_end);
+  std::optional<Error> refusal = put_refusal_ && put_count > 0
+                                     ? put_refusal_
+                                     : put_admission_.CheckPuts(put_count, last, gap_end);
+  if (refusal && write.update_count() > kUpdatesPerBatch) {
+    refusal->message += fmt::format(
+        "; of this request's {} updates, all after the first {} count as puts", write.update_count(), kUpdatesPerBatch);
+  }
+  return refusal;
 }
 
 void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
@@ -253,7 +267,7 @@ void Sequencer::ResumeEarlyWrites(SessionId session) {
     const uint64_t next_sequence = tail_.sessions().at(session).last_sequence + 1;
     if (next == early_writes_.end() || next->first > std::pair(session, next_sequence)) return;
     EarlyWrite early_write = TakeEarlyWrite(next);
-    const uint64_t put_count = CountPayloadPuts(early_write.write.encoded_updates());
+    const uint64_t put_count = CountAdmittedPuts(early_write.write);
     HandleWrite(early_write.caller, std::move(early_write.write), put_count);
   }
 }

@@ -7,11 +7,6 @@
 #include "postgres/sync_log.h"
 
 namespace spantree::postgres {
-namespace {
-
-constexpr size_t kMaxChunkUpdateCount = 100'000;
-
-}  // namespace
 
 Outbox::Outbox(Connection& connection, const SyncOptions& options, SyncState state,
                ServiceWriter& writer)
@@ -78,7 +73,7 @@ void Outbox::RemoveOverwrittenUpdates() {
 // A transaction without updates gets an empty chunk, whose number the offset can name.
 void Outbox::InsertChunks() {
   for (std::span rest(updates_); !rest.empty() || inserted_chunk_count_ == 0;) {
-    const size_t count = std::min({rest.size(), kMaxChunkUpdateCount, max_request_update_count_});
+    const size_t count = std::min({rest.size(), kUpdatesPerBatch, max_request_update_count_});
     ++inserted_chunk_count_;
     connection_.ExecuteWithBytes(
         fmt::format("INSERT INTO {}.outbox VALUES ({}, {}, $1)", schema_,

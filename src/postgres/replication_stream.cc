@@ -31,7 +31,7 @@ ReplicationStream::ReplicationStream(const SyncOptions& options, SourceTable tab
     : connection_(options.database, Connection::Mode::kReplication),
       table_(std::move(table)),
       durable_lsn_(durable_lsn),
-      queue_(durable_lsn, options.max_request_update_count) {
+      queue_(durable_lsn, std::min(options.max_request_update_count, kUpdatesPerBatch)) {
   connection_.Execute(fmt::format(
       "START_REPLICATION SLOT {0} LOGICAL {1} (proto_version '1', publication_names '{0}')",
       options.GetObjectName(), FormatLsn(durable_lsn)));

@@ -97,7 +97,8 @@ void RoutingTree::FlushQueue() {
   for (auto& [request, callers] : std::exchange(queue_, {})) {
     const NodeId member = request.forward_to();
     request.clear_forward_to();
-    rpc_.Call({member, ServiceKind::kLog}, std::move(request), timeouts_.call_timeout,
+    const Duration timeout = timeouts_.GetLogCallTimeout(request.log().proposal());
+    rpc_.Call({member, ServiceKind::kLog}, std::move(request), timeout,
               std::bind_front(&RoutingTree::SendReplies, this, member, std::move(callers)));
   }
 }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "graph/update.h"
 #include "io/runtime.h"
 
 namespace spantree {
@@ -19,7 +20,7 @@ struct Timeouts {
   Duration failure_timeout = std::chrono::milliseconds(250);
   // Before a refused request is sent to the same node again.
   Duration retry_delay = std::chrono::milliseconds(20);
-  // Every call to the log completes within this time.
+  // Every call to the log completes within this time, except for a write of more than a batch.
   Duration call_timeout = kMaxCallTimeout;
   static constexpr Duration kMaxCallTimeout = std::chrono::milliseconds(4500);
 
@@ -43,6 +44,19 @@ struct Timeouts {
   // The reply to a write also waits for its epoch.
   Duration GetWriteResendDelay(size_t byte_count) const {
     return 3 * failure_timeout + GetTransferTime(byte_count);
+  }
+  // Extends the timeouts of a write or a what-if that is larger than a batch, whose epoch or search
+  // cannot be divided.
+  static Duration GetLargeRequestAllowance(uint64_t update_count) {
+    return Duration(20 * CountUpdatesBeyondBatch(update_count));
+  }
+  // Of a request to the log, which need not be a write.
+  Duration GetLogCallTimeout(const wire::Proposal& proposal) const {
+    const wire::CommittedWrite& committed = proposal.committed_write();
+    return call_timeout +
+           GetLargeRequestAllowance(proposal.has_committed_write()
+                                        ? committed.last_version() - committed.first_version() + 1
+                                        : proposal.write().update_count());
   }
   // A shard node lists one more cell each time that its cells have refused it for this long.
   Duration GetCellRefusalTimeout() const { return 10 * failure_timeout; }

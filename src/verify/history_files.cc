@@ -9,7 +9,7 @@ Version ReadConsecutiveUpdates(std::istream& input, Version base_version, Histor
                                const CsvOptions& options) {
   CsvReader reader(input, options);
   while (true) {
-    const std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest);
+    const std::vector<Update> updates = reader.ReadUpdates(kUpdatesPerBatch);
     if (updates.empty()) return base_version;
     history.AddUpdates(base_version + 1, updates);
     base_version = base_version + updates.size();

@@ -50,18 +50,18 @@ TEST(TransportTest, LargeWritesArePipelinedOnlyAfterAnAcknowledgement) {
   api.Modify([](FakeApi::State& state) {
     state.inject_error = [&state, count = 0](std::string_view method) mutable {
       if (method != "Acknowledge" || ++count > 3) return std::optional<Error>();
-      EXPECT_EQ(state.updates.size(), kMaxUpdatesPerRequest);
+      EXPECT_EQ(state.updates.size(), kUpdatesPerBatch);
       return std::optional(Error{wire::OUTCOME_UNKNOWN});
     };
   });
   asio::io_context io_context;
   Client client(io_context, {.endpoints = {GetEndpoint(*server)}});
-  const std::vector<Update> updates = MakePuts(kMaxUpdatesPerRequest);
+  const std::vector<Update> updates = MakePuts(kUpdatesPerBatch);
   for (int index = 0; index < 3; ++index) {
     client.Write(updates, [](const Result<VersionRange>& range) { EXPECT_TRUE(range); });
   }
   io_context.run();
-  EXPECT_EQ(api.GetState().updates.size(), 3 * kMaxUpdatesPerRequest);
+  EXPECT_EQ(api.GetState().updates.size(), 3 * kUpdatesPerBatch);
 }
 
 // The delay stands for a proxy that buffers the upload.

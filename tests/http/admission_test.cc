@@ -158,12 +158,47 @@ TEST_F(AdmissionTest, AcceptsATrailerUpToTheLimit) {
 
 TEST_F(AdmissionTest, EnforcesByteAndConnectionLimits) {
   const auto limited =
-      api.StartServer({.max_connections = 3, .max_body_bytes = 100, .max_buffered_bytes = 150});
+      api.StartServer({.max_connections = 3, .max_body_bytes = 100, .max_buffered_bytes = 150, .max_updates_body_bytes = 100});
   RawConnection first(*limited), second(*limited), third(*limited), fourth(*limited);
   EXPECT_THAT(fourth.Receive(), HasSubstr("maximum of 3 connections"));
   EXPECT_EQ(AnnounceBody(first, 100), "100 ");
   EXPECT_THAT(AnnounceBody(second, 100), StartsWith("429"));
   EXPECT_THAT(AnnounceBody(third, 101), StartsWith("413"));
+}
+
+TEST_F(AdmissionTest, OnlyBodiesWithUpdatesHaveTheHigherLimit) {
+  const auto server = api.StartServer();
+  const auto announce_body = [&](size_t byte_count, std::string_view request_line) {
+    RawConnection connection(*server);
+    return AnnounceBody(connection, byte_count, request_line);
+  };
+  EXPECT_THAT(announce_body((32 << 20) + 1, "POST /v1/queries"), HasSubstr("exceeds 33554432"));
+  for (const char* request_line : {"POST /v1/updates", "POST /v1/what-if"}) {
+    EXPECT_THAT(announce_body((256 << 20) + 1, request_line), HasSubstr("exceeds 268435456"));
+    EXPECT_EQ(announce_body(256 << 20, request_line), "100 ");
+  }
+}
+
+TEST_F(AdmissionTest, LargestBodyLeavesBufferedBytesToOtherWritesOfItsClient) {
+  const auto server = api.StartServer();
+  RawConnection first(*server), second(*server), third(*server);
+  EXPECT_EQ(AnnounceBody(first, 256 << 20), "100 ");
+  EXPECT_EQ(AnnounceBody(second, 32 << 20), "100 ");
+  EXPECT_THAT(AnnounceBody(third, 256 << 20), StartsWith("429"));
+}
+
+TEST_F(AdmissionTest, ChunkedBodyHasTheLimitOfItsRoute) {
+  const auto server = api.StartServer({.max_body_bytes = 10, .max_updates_body_bytes = 20});
+  const auto post_chunk = [&](std::string_view path, std::string_view body) {
+    RawConnection connection(*server);
+    connection.Send(
+        fmt::format("POST {} HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n",
+                    path, body.size(), body));
+    return connection.Receive();
+  };
+  EXPECT_THAT(post_chunk("/v1/updates", "op,link_id\ndelete,1\n"), StartsWith("200"));
+  EXPECT_THAT(post_chunk("/v1/updates", "op,link_id\ndelete,12\n"), StartsWith("413"));
+  EXPECT_THAT(post_chunk("/v1/queries", R"({"queries":[]})"), StartsWith("413"));
 }
 
 TEST_F(AdmissionTest, CountsResponsesAgainstTheByteLimit) {

@@ -101,7 +101,7 @@ TEST_F(HttpServerTest, EnforcesTheRowLimitExactly) {
   for (size_t i = 0; i < kMaxUpdatesPerRequest; ++i) csv += "delete,1\n";
   for (size_t i = 1; i < kMaxQueriesPerRequest; ++i) json += R"(,{"type":"in_tree","link_id":1})";
   EXPECT_THAT(Call("POST /v1/updates", csv + "delete,1\n"), StartsWith("413"));
-  EXPECT_EQ(Call("POST /v1/updates", csv), "200 {\"first_version\":1,\"version\":100000}\n");
+  EXPECT_EQ(Call("POST /v1/updates", csv), "200 {\"first_version\":1,\"version\":1000000}\n");
   EXPECT_THAT(Call("POST /v1/queries", json + R"(,{"type":"total"}]})"), StartsWith("413"));
   EXPECT_EQ(Call("POST /v1/queries", json + "]}").substr(0, 3), "200");
 }

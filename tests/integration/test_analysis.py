@@ -146,7 +146,7 @@ def test_requests_beyond_the_limits_are_refused(start_cluster, tmp_path):
         ("/v1/link-queries?tolerance=1", '{"links": []}', 400, "true or false"),
         ("/v1/no-ops?first_version=0&version=1", None, 400, "first_version 0"),
         ("/v1/no-ops?first_version=2&version=1", None, 400, "first_version 2"),
-        ("/v1/no-ops?first_version=1&version=100001", None, 413, "more than 100000 versions"),
+        ("/v1/no-ops?first_version=1&version=1000001", None, 413, "more than 1000000 versions"),
         ("/v1/no-ops?first_version=1&version=9", None, 410, "start at version"),
         ("/v1/no-ops?first_version=300000&version=300000", None, 503, "version 300000"),
     ]:

@@ -141,7 +141,7 @@ def test_malformed_input_names_the_value_and_applies_nothing(start_cluster, tmp_
 
     truncated_body = json.dumps({"updates": [VALID_UPDATE]})[:-1]
     assert send_request(cluster.endpoints[0], "/v1/updates", truncated_body).status == 400
-    oversized_body = format_csv([VALID_UPDATE] * 100_001, UPDATE_FIELDS)
+    oversized_body = format_csv([VALID_UPDATE] * 1_000_001, UPDATE_FIELDS)
     response = send_request(cluster.endpoints[0], "/v1/updates", oversized_body, "text/csv")
     assert response.status == 413
     cluster.verify_state()

@@ -66,7 +66,7 @@ def test_refused_requests_store_no_names(start_cluster):
     session = cluster.client.fetch_json("/v1/sessions", {})["session"]
     body = format_named_rows("refused", 3)
     for parameters, refused_body, expected_status in [
-        ("", format_named_rows("refused", 100_001), 413),
+        ("", HEADER + "".join(f"{i},refused-a,refused-b,1\n" for i in range(1_000_001)), 413),
         ("", body + "9,Aachen,Bonn,x\n", 400),
         ("session=5&sequence=1", body, 410),
         (f"session={session}&sequence=99", body, 409),

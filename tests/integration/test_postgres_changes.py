@@ -134,9 +134,9 @@ def test_transaction_of_several_batches_is_one_request(sync):
     sync.execute_sql(INTEGER_TABLE)
     sync.start_connector()
     sync.verify_state()
-    sync.execute_sql(format_insert(1, 100_000))
+    sync.execute_sql(format_insert(1, 250_000))
     sync.wait_for_slot()
-    assert list_visible_versions(sync, 0) == [100_000]
+    assert list_visible_versions(sync, 0) == [250_000]
 
 
 def test_partitioned_table(sync):

@@ -146,7 +146,7 @@ def test_shared_client_stays_at_its_floor_during_its_bulk_import(start_cluster, 
 
 
 def test_batch_writer_keeps_the_order_of_each_thread(start_cluster, monkeypatch):
-    monkeypatch.setattr("spantree._batching.MAX_ROWS_PER_REQUEST", 100)
+    monkeypatch.setattr("spantree._batching.ROWS_PER_BATCH", 100)
     cluster = start_cluster(3)
     client = spantree.Client(cluster.endpoints)
     has_started = threading.Event()

@@ -219,7 +219,7 @@ def test_direct_write_does_not_wait_for_a_callback(proxy):
 
 
 def test_callbacks_of_two_queues_may_fill_each_other(proxy, monkeypatch):
-    monkeypatch.setattr("spantree._batching.MAX_ROWS_PER_REQUEST", 2)
+    monkeypatch.setattr("spantree._batching.ROWS_PER_BATCH", 2)
     client = spantree.Client(proxy.url, discover_nodes=False)
     reader, writer = client.create_batch_reader(), client.create_batch_writer()
     barrier, last_results = threading.Barrier(2), SimpleQueue()

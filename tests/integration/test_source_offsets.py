@@ -194,7 +194,7 @@ def test_python_writer_and_commands(start_cluster):
 
 
 def test_only_the_last_request_of_a_large_write_stores_the_offset(start_cluster, monkeypatch):
-    monkeypatch.setattr(spantree._writer, "MAX_ROWS_PER_REQUEST", 2)
+    monkeypatch.setattr(spantree._writer, "ROWS_PER_BATCH", 2)
     send_write = spantree._sessions.SessionPool.send_write_in_session
     states = []
 

@@ -156,7 +156,7 @@ def test_python_takes_the_inputs_of_writes(named_cluster):
             assert answer.entered == [(4, "Bonn", "NA", 5)]
         for source, options, expected in [
             ([], {}, "empty"),
-            (map(Delete, itertools.count()), {}, "more than 100000 rows"),
+            (map(Delete, itertools.count()), {}, "more than 1000000 rows"),
             ([(1, 2, 3)], {}, "first_link_id"),
             ([(1, 2, 3)], {"first_link_id": 3}, "would replace the stored link 3"),
         ]:
@@ -167,7 +167,7 @@ def test_python_takes_the_inputs_of_writes(named_cluster):
 def test_invalid_input_is_refused_as_for_a_write(named_cluster, tmp_path):
     path = tmp_path / "scenario.csv"
     for text, status, expected in [
-        ("op,link_id\n" + "delete,1\n" * 100_001, 413, "more than 100000"),
+        ("op,link_id\n" + "delete,1\n" * 1_000_001, 413, "more than 1000000"),
         ("op,link_id,cost\nreprice,1,high\n", 400, '"high"'),
         ("link_id,site_a,site_b,cost\n7,1,2,3\n7,2,3,4\n", 400, "link_id 7 appears twice"),
         ("link_id,site_a,site_b,cost\n7,Bonn,Ulm,3\n8,Ulm,NA,4\n", 400, "missing-value marker"),

@@ -80,7 +80,7 @@ def test_client_reports_a_lost_version_below_or_between_its_floors(make_cluster,
 @pytest.mark.parametrize("is_bulk", [False, True])
 @pytest.mark.parametrize("keeps_session", [False, True])
 def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, keeps_session):
-    monkeypatch.setattr("spantree._writer.MAX_ROWS_PER_REQUEST", 2)
+    monkeypatch.setattr("spantree._writer.ROWS_PER_BATCH", 2)
     monkeypatch.setattr("spantree._writer._MIN_BULK_ROW_COUNT", 4 if is_bulk else 5)
     monkeypatch.setattr("spantree._writer._BULK_TIMEOUT_S", 30)
     # A timeout would make the outcome of the last request unknown.
@@ -114,7 +114,7 @@ def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, 
 
 @pytest.mark.parametrize("keeps_session", [False, True])
 def test_unknown_outcome_does_not_hide_lost_requests(make_cluster, monkeypatch, keeps_session):
-    monkeypatch.setattr("spantree._writer.MAX_ROWS_PER_REQUEST", 1)
+    monkeypatch.setattr("spantree._writer.ROWS_PER_BATCH", 1)
     monkeypatch.setattr("spantree._transport.MIN_ATTEMPT_TIMEOUT_S", 30)
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])

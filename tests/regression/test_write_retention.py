@@ -145,7 +145,7 @@ def test_failed_final_read_of_restore(make_cluster, proxy, tmp_path, retention):
 @pytest.mark.parametrize("uses_batch_writer", [False, True])
 @pytest.mark.parametrize("retention", RETENTIONS)
 def test_failed_second_request_of_python(proxy, monkeypatch, retention, uses_batch_writer):
-    monkeypatch.setattr("spantree._writer.MAX_ROWS_PER_REQUEST", 1)
+    monkeypatch.setattr("spantree._writer.ROWS_PER_BATCH", 1)
     proxy.retention, proxy.failing_target = retention, "/v1/updates"
     client = spantree.Client(proxy.endpoint, discover_nodes=False)
     updates = [spantree.Put(1, 1, 2, 5), spantree.Put(2, 2, 3, 6)]

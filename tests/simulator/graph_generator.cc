@@ -80,7 +80,10 @@ AnalysisQuery GraphGenerator::DrawAnalysisQuery(Version max_version) {
     const Version last_version = draw_version(max_version);
     return NoOpsQuery{{draw_version(last_version), last_version}};
   }
-  if (random_.DrawBool(0.3)) return WhatIfQuery{DrawUpdates()};
+  if (random_.DrawBool(0.3)) {
+    const std::vector<Update> updates = DrawUpdates();
+    return WhatIfQuery{static_cast<uint32_t>(updates.size()), EncodeUpdates(updates)};
+  }
   LinksQuery query{std::vector<LinkId>(random_.DrawElement({0, 1, 1, 1, 3, 12})),
                    random_.DrawBool(0.7)};
   std::ranges::generate(query.link_ids, [this] { return DrawLinkId(); });

@@ -17,14 +17,14 @@ class WhatIfTest : public testing::Test {
   // The scenario cuts every tree link, and one slot's search for it takes 400 ms.
   WhatIfTest() {
     for (const auto& [id, link] : scenario.ReadTree().links) {
-      query.updates.push_back(
-          query.updates.size() % 3 == 0
+      updates.push_back(
+          updates.size() % 3 == 0
               ? Update::MakeDelete(id)
               : Update::MakeReprice(id, Cost::FromDecimal(id.value % 999 + 1, 9)));
     }
     for (NodeId node = kFirstShard; node < kFirstShard + kShardCount; ++node) {
       scenario.GetMachine(node).SetComputationCost(Computation::kCutSearch,
-                                                   Duration(400ms) / std::ssize(query.updates));
+                                                   Duration(400ms) / std::ssize(updates));
     }
   }
 
@@ -33,6 +33,7 @@ class WhatIfTest : public testing::Test {
       observe_message(envelope);
       return Verdict::kDeliver;
     });
+    const WhatIfQuery query{static_cast<uint32_t>(updates.size()), EncodeUpdates(updates)};
     scenario.client().AnswerAnalysis(0, query, std::nullopt, [this](Result<AnalysisResult> answer) {
       result = std::move(answer);
     });
@@ -57,7 +58,7 @@ class WhatIfTest : public testing::Test {
   Scenario scenario{MakeScenarioConfig(MakeSeparateRoles(1, 4, kShardCount)),
                     /*seed=*/1,
                     {.site_count = 6000, .link_count = 18'000, .cost_count = 1000}};
-  WhatIfQuery query;
+  std::vector<Update> updates;
   std::optional<Result<AnalysisResult>> result;
 };
 

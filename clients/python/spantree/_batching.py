@@ -18,8 +18,8 @@ from . import _model as model
 from ._errors import SpantreeError, WriteError
 from ._process import ProcessLocal, get_process_key, start_thread
 from ._reader import EncodedQuery, encode_query
-from ._updates import encode_single_update
-from ._writer import MAX_ROWS_PER_REQUEST, Writer
+from ._updates import ROWS_PER_BATCH, encode_single_update
+from ._writer import Writer
 
 Result = TypeVar("Result")
 BatcherType = TypeVar("BatcherType", bound="_Batcher")
@@ -143,7 +143,7 @@ class _BatchQueue:
                 start_thread(thread)
                 self._thread = thread
             unsent = self._unsent_batches
-            if not unsent or len(unsent[-1][1]) == MAX_ROWS_PER_REQUEST:
+            if not unsent or len(unsent[-1][1]) == ROWS_PER_BATCH:
                 unsent.append((_Batch(self._thread), [item]))
             else:
                 unsent[-1][1].append(item)

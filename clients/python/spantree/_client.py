@@ -16,7 +16,7 @@ from ._transport import Transport
 from ._tree_reads import TreeReads, encode_link_ids
 from ._updates import EncodedUpdates
 from ._values import convert_id, encode_json, make_decoder
-from ._writer import MAX_ROWS_PER_REQUEST, Writer, check_unused_ids
+from ._writer import Writer, check_unused_ids
 
 
 def _encode_graph(
@@ -24,11 +24,11 @@ def _encode_graph(
     columns: Columns | None,
     first_link_id: int | None,
     replace: bool,
-    max_count: int | None = None,
+    is_atomic: bool,
 ) -> tuple[EncodedUpdates, range]:
     """Returns the puts, and those of their link ids that must not be in use."""
     first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-    updates = EncodedUpdates(links, columns or {}, first_id, max_count)
+    updates = EncodedUpdates(links, columns or {}, first_id, is_atomic)
     if first_link_id is not None and updates.numbered_count < len(updates.objects):
         raise ValueError(
             "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
@@ -113,6 +113,7 @@ class Client(TreeReads):
         first_link_id: int | None = None,
         replace: bool = False,
         literal_names: bool = False,
+        atomic: bool = False,
     ) -> model.WriteResult:
         """Stores a graph: tuples, mappings, a pandas DataFrame or a NetworkX graph.
 
@@ -120,21 +121,23 @@ class Client(TreeReads):
         to its title, as in {"cost": "Length km"}. Links without ids are numbered from
         `first_link_id`; if such an id is in use, that is an error unless `replace` is set.
         `literal_names` accepts new site names that resemble a missing value or an id, such as NA.
+        `atomic` is as for apply_updates.
         """
-        updates, unused_ids = _encode_graph(links, columns, first_link_id, replace)
+        updates, unused_ids = _encode_graph(links, columns, first_link_id, replace, atomic)
         self._write_order.select_queue(None)
         return self._writer.write_graph(updates, unused_ids, literal_names)
 
     def apply_updates(
-        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False
+        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False, atomic: bool = False
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
-        They apply in order and exactly once, and each 100,000 atomically. Raises WriteError.
+        They apply in order and exactly once, and each 100,000 atomically. With `atomic`, up to
+        1,000,000 are stored as one request, or none. Raises WriteError.
         """
-        encoded = EncodedUpdates(updates, columns or {}, None)
+        encoded = EncodedUpdates(updates, columns or {}, None, atomic)
         self._write_order.select_queue(None)
-        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts)
+        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts, is_atomic=atomic)
 
     def run_what_if(
         self,
@@ -147,23 +150,21 @@ class Client(TreeReads):
         min_version: int | None = None,
         consistency: Consistency | None = None,
     ) -> model.WhatIf:
-        """Returns the effect that up to 100,000 updates would have, and stores nothing.
+        """Returns the effect that up to 1,000,000 updates would have, and stores nothing.
 
         `updates` is an input of apply_updates or, with `first_link_id`, a graph without link ids
         as for put_links.
         """
-        options, max_count = ReadOptions(min_version, consistency), MAX_ROWS_PER_REQUEST
+        options = ReadOptions(min_version, consistency)
         if first_link_id is None:
-            scenario = EncodedUpdates(updates, columns or {}, None, max_count + 1)
+            scenario = EncodedUpdates(updates, columns or {}, None, is_atomic=True)
             unused_ids = range(0)
         else:
             scenario, unused_ids = _encode_graph(
-                updates, columns, first_link_id, replace, max_count + 1
+                updates, columns, first_link_id, replace, is_atomic=True
             )
         if not scenario.objects:
             raise ValueError("updates is empty; expected at least one row")
-        if len(scenario.objects) > max_count:
-            raise ValueError(f"updates has more than {max_count} rows, the limit of a what-if")
 
         def fetch_links(request: dict[str, Any], is_first: bool) -> Any:
             body = encode_json(request).encode()

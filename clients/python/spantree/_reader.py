@@ -17,7 +17,7 @@ from . import _model as model
 from ._errors import LostVersionError, Retention, RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
 from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
-from ._updates import EncodedUpdates, encode_updates_body
+from ._updates import EncodedUpdates, encode_updates_body, get_max_body_bytes
 from ._values import (
     convert_id,
     convert_site,
@@ -237,7 +237,7 @@ class Reader:
         self, scenario: EncodedUpdates, literal_names: bool, options: ReadOptions
     ) -> model.WhatIf:
         body = encode_updates_body(scenario.objects)
-        if len(body) > MAX_BODY_BYTES:
+        if len(body) > get_max_body_bytes(len(scenario.objects)):
             sites = self.fetch_json("/v1/sites")["sites"]
             updates = replace_site_names(json.loads(body)["updates"], sites)
             body = encode_json({"updates": updates}).encode()

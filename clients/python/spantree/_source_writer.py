@@ -79,10 +79,10 @@ class SourceWriter:
             self._resources.close()
 
     def apply_updates(
-        self, updates: Iterable[Any], *, offset: str | None, columns: Columns | None = None
+        self, updates: Iterable[Any], *, offset: str | None, columns: Columns | None = None, atomic: bool = False
     ) -> model.WriteResult:
         """Like Client.apply_updates. The last request also stores `offset`, unless that is None."""
-        rows = EncodedUpdates(updates, columns or {}, None)
+        rows = EncodedUpdates(updates, columns or {}, None, atomic)
         return self._run_write(
             lambda: self._writer.write_rows(
                 rows.objects,
@@ -90,15 +90,16 @@ class SourceWriter:
                 rows.site_texts,
                 session=self._session,
                 offset=offset,
+                is_atomic=atomic,
             ),
             offset,
         )
 
     def put_links(
-        self, links: Iterable[Any], *, offset: str | None, columns: Columns | None = None
+        self, links: Iterable[Any], *, offset: str | None, columns: Columns | None = None, atomic: bool = False
     ) -> model.WriteResult:
         """Like Client.put_links, with its bulk path, for links with ids. See apply_updates."""
-        rows = EncodedUpdates(links, columns or {}, 1)
+        rows = EncodedUpdates(links, columns or {}, 1, atomic)
         if rows.numbered_count:
             raise ValueError("the links of a source need a link_id")
         return self._run_write(

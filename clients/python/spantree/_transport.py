@@ -21,6 +21,7 @@ from ._selector import NodeSelector
 Content = TypeVar("Content")
 
 MAX_BODY_BYTES = 32 << 20
+MAX_UPDATES_BODY_BYTES = 256 << 20  # Of a write or a what-if.
 MIN_ATTEMPT_TIMEOUT_S = 2.0
 _MAX_ATTEMPT_TIMEOUT_S = 30.0
 _ATTEMPT_TIMEOUT_S_PER_BODY_BYTE = 1e-6
@@ -96,8 +97,11 @@ class Transport:
         parse_response: Callable[[Any, bytes], Content],
     ) -> Content:
         """Repeats the request until `parse_response` accepts the headers and the body."""
-        if (byte_count := len(request.body or b"")) > MAX_BODY_BYTES:
-            raise SpantreeError("too_large", f"the request has {byte_count} bytes, above 32 MiB")
+        has_updates = request.target.startswith(("/v1/updates", "/v1/what-if"))
+        max_bytes = MAX_UPDATES_BODY_BYTES if has_updates else MAX_BODY_BYTES
+        if (byte_count := len(request.body or b"")) > max_bytes:
+            message = f"the request has {byte_count} bytes, above {max_bytes >> 20} MiB"
+            raise SpantreeError("too_large", message)
         while True:
             try:
                 with self.open_response(request, state) as response:

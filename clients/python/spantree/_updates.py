@@ -6,7 +6,16 @@ from typing import Any
 from ._model import Delete, Put, Reprice, Update
 from ._row_checks import TableError
 from ._sources import NO_LINK_ID, Columns, read_source
+from ._transport import MAX_BODY_BYTES, MAX_UPDATES_BODY_BYTES
 from ._values import convert_id, encode_site, format_cost
+
+MAX_ROWS_PER_REQUEST = 1_000_000
+ROWS_PER_BATCH = 100_000  # Per request, for an input that need not be atomic.
+
+
+def get_max_body_bytes(row_count: int) -> int:
+    """A longer body is sent with ids in place of names. A batch fits a proxy's usual limit."""
+    return MAX_BODY_BYTES if row_count <= ROWS_PER_BATCH else MAX_UPDATES_BODY_BYTES
 
 
 def _encode_put(link_id: int, site_a: Any, site_b: Any, cost: Any, texts: dict[str, str]) -> str:
@@ -47,12 +56,13 @@ def _check_unused(operation: str, **values: Any) -> None:
 
 class EncodedUpdates:
     def __init__(
-        self, source: Any, columns: Columns, first_link_id: int | None, max_count: int | None = None
+        self, source: Any, columns: Columns, first_link_id: int | None, is_atomic: bool = False
     ) -> None:
         """With `first_link_id` the source is a graph: only puts, with distinct ids or none.
 
-        Rows after the first `max_count` are not read.
+        With `is_atomic` the rows are one request, and reading stops at its limit.
         """
+        self.is_atomic = is_atomic
         self.objects: list[str] = []
         self.site_texts: dict[str, str] = {}
         self.numbered_count = 0
@@ -60,12 +70,16 @@ class EncodedUpdates:
         self._link_ids: set[int] = set()
         rows = read_source(source, columns, is_graph=first_link_id is not None)
         try:
-            for row in itertools.islice(rows, max_count):
+            for row in itertools.islice(rows, MAX_ROWS_PER_REQUEST + 1 if is_atomic else None):
                 self.objects.append(self._encode_row(*row))
         except TableError as error:
             raise ValueError(str(error)) from None
         except ValueError as error:
             raise ValueError(f"row at index {len(self.objects)}: {error}") from None
+        if is_atomic and len(self.objects) > MAX_ROWS_PER_REQUEST:
+            raise ValueError(
+                f"the input has more than {MAX_ROWS_PER_REQUEST} rows, the limit of one request"
+            )
 
     def _encode_row(self, operation: Any, link_id: Any, site_a: Any, site_b: Any, cost: Any) -> str:
         link_id = self._convert_link_id(link_id)

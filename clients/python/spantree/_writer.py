@@ -12,11 +12,10 @@ from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader, make_local_total_request
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
-from ._transport import MAX_BODY_BYTES, RetryState, Transport
-from ._updates import EncodedUpdates, encode_updates_body
+from ._transport import RetryState, Transport
+from ._updates import ROWS_PER_BATCH, EncodedUpdates, encode_updates_body, get_max_body_bytes
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
-MAX_ROWS_PER_REQUEST = 100_000
 _MAX_LINKS_PER_QUERY = 10_000
 _MIN_BULK_ROW_COUNT = 1_000_000
 # Requests fail while the forest is rebuilt after a bulk run.
@@ -112,11 +111,12 @@ class Writer:
         row_count = len(updates.objects)
         with self._raise_as_write_error():
             is_bulk = (
-                row_count >= _MIN_BULK_ROW_COUNT
+                not updates.is_atomic
+                and row_count >= _MIN_BULK_ROW_COUNT
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
             )
         result = self.write_rows(
-            updates.objects, literal_names, updates.site_texts, is_bulk, session, offset
+            updates.objects, literal_names, updates.site_texts, is_bulk, session, offset, updates.is_atomic
         )
         if is_bulk:
             request = make_local_total_request(result.version)
@@ -152,11 +152,13 @@ class Writer:
         is_bulk: bool = False,
         session: Session | None = None,
         offset: str | None = None,
+        is_atomic: bool = False,
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor and checks for gaps."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([])
         stored_count = 0
+        rows_per_request = len(all_rows) if is_atomic else ROWS_PER_BATCH
         rows: list[str] = []
         state = RetryState(timeout_s)
         pool = self._sessions.get_value()
@@ -166,12 +168,12 @@ class Writer:
         try:
             self._reader.check_version_gap()
             # Otherwise an invalid name would be refused only with its request.
-            if len(all_rows) > MAX_ROWS_PER_REQUEST:
+            if len(all_rows) > rows_per_request:
                 self._validate_site_names(site_texts, literal_names)
             offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
             if offset_parameter and not all_rows:
                 send_write(f"bulk=false{offset_parameter}", encode_updates_body([]), state)
-            while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
+            while rows := all_rows[stored_count : stored_count + rows_per_request]:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows, literal_names)
@@ -200,7 +202,7 @@ class Writer:
     def _encode_body(self, rows: list[str], literal_names: bool) -> tuple[bytes, str]:
         """Returns the body and the URL parameters that describe it."""
         body = encode_updates_body(rows)
-        if len(body) <= MAX_BODY_BYTES:
+        if len(body) <= get_max_body_bytes(len(rows)):
             return (body, "names=true&literal_names=true" if literal_names else "names=true")
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]

@@ -1,1 +1,1 @@
-spantree_add_library(codec DEPENDS spantree_forest spantree_io)
+spantree_add_library(codec DEPENDS spantree_forest spantree_rpc)

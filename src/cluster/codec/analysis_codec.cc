@@ -21,7 +21,8 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
   if (const auto* path = std::get_if<PathQuery>(&query)) {
     *request.mutable_path() = GetStructBytes(*path);
   } else if (const auto* what_if = std::get_if<WhatIfQuery>(&query)) {
-    request.set_what_if_updates(EncodeUpdates(what_if->updates));
+    request.set_what_if_updates(what_if->encoded_updates);
+    request.set_what_if_update_count(what_if->update_count);
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
     request.set_link_ids(EncodeArray(links->link_ids));
     request.set_needs_tolerance(links->needs_tolerance);
@@ -40,7 +41,7 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
 }
 
 AnalysisQuery DecodeAnalysisQuery(const wire::AnalysisRequest& request) {
-  if (request.has_what_if_updates()) return WhatIfQuery{DecodeUpdates(request.what_if_updates())};
+  if (request.has_what_if_updates()) return WhatIfQuery{request.what_if_update_count(), request.what_if_updates()};
   if (request.has_path()) return DecodeStruct<PathQuery>(request.path());
   if (request.has_no_ops()) return DecodeStruct<NoOpsQuery>(request.no_ops());
   if (request.has_subtrees()) {

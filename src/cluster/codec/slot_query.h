@@ -1,7 +1,7 @@
 // The timeouts of the queries that need the slots (docs/analysis.md), which gateways also know.
 #pragma once
 
-#include "io/runtime.h"
+#include "rpc/timeouts.h"
 
 namespace spantree {
 
@@ -9,6 +9,10 @@ namespace spantree {
 inline constexpr Duration kSlotQueueTimeout = std::chrono::seconds(3);
 inline constexpr Duration kSlotLookupTimeout = std::chrono::seconds(1);
 inline constexpr Duration kSlotRoundTimeout = std::chrono::seconds(5);
+
+inline Duration GetSlotRoundTimeout(const wire::AnalysisRequest& request) {
+  return kSlotRoundTimeout + Timeouts::GetLargeRequestAllowance(request.what_if_update_count());
+}
 
 // Such a request may take up to kSlotRoundTimeout, so a gateway does not hedge it by time.
 inline bool SearchesSlots(const wire::AnalysisRequest& request) {

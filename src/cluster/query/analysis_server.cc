@@ -12,9 +12,12 @@ namespace {
 
 constexpr size_t kMaxWaitingRequestCount = 512;
 constexpr size_t kMaxSelectionCount = 32;
+// The peak of a node with all roles, if each update deletes a tree link.
+constexpr uint64_t kBytesPerWhatIfUpdate = 500;
 
-std::shared_ptr<SnapshotQuery> CreateQuery(const AnalysisQuery& request) {
-  if (const auto* what_if = std::get_if<WhatIfQuery>(&request)) return CreateWhatIfQuery(*what_if);
+// Takes the updates of a what-if, which GetResult does not need.
+std::shared_ptr<SnapshotQuery> CreateQuery(AnalysisQuery& request) {
+  if (auto* what_if = std::get_if<WhatIfQuery>(&request)) return CreateWhatIfQuery(std::move(*what_if));
   if (const auto* no_ops = std::get_if<NoOpsQuery>(&request)) {
     return std::make_shared<NoOpVersionsQuery>(no_ops->versions);
   }
@@ -37,24 +40,26 @@ void AnalysisServer::HandleRequest(const Caller& caller, const wire::ForestReque
   for (const PendingRequest& pending : queue.waiting_requests) waiting_bytes += pending.byte_count;
   if (queue.waiting_requests.size() >= kMaxWaitingRequestCount ||
       waiting_bytes >= context_.budgets.waiting_request_bytes) {
-    return RefuseAsOverloaded(caller, queue.waiting_requests.size());
+    return context_.SendAnswer(caller, MakeOverloadError(queue.waiting_requests.size()));
   }
   queue.waiting_requests.push_back({caller, DecodeAnalysisQuery(analysis),
                                     Version(request.min_version()), request.ByteSizeLong(),
-                                    context_.runtime.GetTime() + kSlotQueueTimeout});
+                                    context_.runtime.GetTime() + kSlotQueueTimeout, GetSlotRoundTimeout(analysis), MemoryReservation(context_.runtime.GetMemoryAccount(), MemoryUse::kQuery)});
   StartRound(queue);
 }
 
 void AnalysisServer::StartRound(RequestQueue& queue) {
   if (queue.runner) return;
   RequestList& waiting = queue.waiting_requests;
-  for (; !waiting.empty() && waiting.front().deadline < context_.runtime.GetTime();
-       waiting.pop_front()) {
-    RefuseAsOverloaded(waiting.front().caller, waiting.size());
+  for (; !waiting.empty(); waiting.pop_front()) {
+    const std::optional<Error> refusal = AdmitRequest(waiting.front(), waiting.size());
+    if (!refusal) break;
+    context_.SendAnswer(waiting.front().caller, *refusal);
   }
   if (waiting.empty()) return;
 
   const std::shared_ptr<SnapshotQuery> query = CreateQuery(waiting.front().query);
+  const Duration timeout = waiting.front().round_timeout;
   const auto requests = std::make_shared<RequestList>();
   Version min_version;
   for (auto next = waiting.begin(); next != waiting.end();) {
@@ -74,7 +79,14 @@ void AnalysisServer::StartRound(RequestQueue& queue) {
     StartRound(queue);
   };
   queue.runner = std::make_unique<QueryRunner>(context_, views_, client_, query, min_version,
-                                               kSlotRoundTimeout, finish_round);
+                                               timeout, /*lease=*/timeout, finish_round);
+}
+
+std::optional<Error> AnalysisServer::AdmitRequest(PendingRequest& request, size_t pending_count) {
+  if (request.deadline < context_.runtime.GetTime()) return MakeOverloadError(pending_count);
+  const auto* what_if = std::get_if<WhatIfQuery>(&request.query);
+  if (what_if == nullptr) return std::nullopt;
+  return request.memory.TryResize(what_if->update_count * kBytesPerWhatIfUpdate);
 }
 
 void AnalysisServer::SendResults(const std::shared_ptr<SnapshotQuery>& query,
@@ -96,7 +108,7 @@ void AnalysisServer::SendResults(const std::shared_ptr<SnapshotQuery>& query,
 
 void AnalysisServer::SelectLinks(const Caller& caller, const wire::ForestRequest& request) {
   if (selection_runners_.size() >= kMaxSelectionCount) {
-    return RefuseAsOverloaded(caller, selection_runners_.size());
+    return context_.SendAnswer(caller, MakeOverloadError(selection_runners_.size()));
   }
   const auto runner = selection_runners_.emplace(selection_runners_.end());
   const auto send_snapshots = [this, caller, runner](const Result<Version>& version) {
@@ -111,14 +123,12 @@ void AnalysisServer::SelectLinks(const Caller& caller, const wire::ForestRequest
   };
   *runner = std::make_unique<QueryRunner>(
       context_, views_, client_, std::make_shared<LinkSelectionQuery>(request.link_selection()),
-      Version(request.min_version()), kLinkExportLease, send_snapshots);
+      Version(request.min_version()), kSlotRoundTimeout, kLinkExportLease, send_snapshots);
 }
 
-void AnalysisServer::RefuseAsOverloaded(const Caller& caller, size_t pending_count) {
-  context_.SendAnswer(
-      caller,
-      Error{wire::OVERLOADED, fmt::format("node {} has {} queries that wait for the slots",
-                                          context_.runtime.GetAddress().node, pending_count)});
+Error AnalysisServer::MakeOverloadError(size_t pending_count) const {
+  return {wire::OVERLOADED, fmt::format("node {} has {} queries that wait for the slots",
+                                        context_.runtime.GetAddress().node, pending_count)};
 }
 
 }  // namespace spantree

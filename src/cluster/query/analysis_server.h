@@ -5,6 +5,7 @@
 #include <list>
 
 #include "cluster/query/query_runner.h"
+#include "io/memory_account.h"
 
 namespace spantree {
 
@@ -25,6 +26,8 @@ class AnalysisServer {
     Version min_version;
     uint64_t byte_count = 0;
     TimePoint deadline;  // For the start of its round.
+    Duration round_timeout{};
+    MemoryReservation memory;  // For its round.
   };
   using RequestList = std::list<PendingRequest>;
   struct RequestQueue {
@@ -33,9 +36,11 @@ class AnalysisServer {
   };
 
   void StartRound(RequestQueue& queue);
+  // Returns the refusal of a request that is next in its queue.
+  std::optional<Error> AdmitRequest(PendingRequest& request, size_t pending_count);
   void SendResults(const std::shared_ptr<SnapshotQuery>& query,
                    const std::shared_ptr<const RequestList>& requests);
-  void RefuseAsOverloaded(const Caller& caller, size_t pending_count);
+  Error MakeOverloadError(size_t pending_count) const;
 
   QueryContext& context_;
   ViewWaiter& views_;

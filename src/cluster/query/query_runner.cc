@@ -33,7 +33,7 @@ bool AreAtVersion(const auto& replicas, Version version) {
 }  // namespace
 
 QueryRunner::QueryRunner(QueryContext& context, ViewWaiter& views, SlotClient& client,
-                         std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration lease,
+                         std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration timeout, Duration lease,
                          Callback<Version> callback)
     : context_(context),
       views_(views),
@@ -42,11 +42,11 @@ QueryRunner::QueryRunner(QueryContext& context, ViewWaiter& views, SlotClient& c
       requested_version_(min_version),
       lease_(lease),
       callback_(std::move(callback)) {
-  context_.runtime.Schedule(kSlotRoundTimeout, lifetime_.Guard([this] {
+  context_.runtime.Schedule(timeout, lifetime_.Guard([this, timeout] {
     CompleteQuery(Error{wire::UNAVAILABLE,
                         fmt::format("the slots did not finish the query within {} ms; retry, or "
                                     "send a smaller one",
-                                    kSlotRoundTimeout / 1ms)});
+                                    timeout / 1ms)});
   }));
   context_.runtime.Schedule(0ms, lifetime_.Guard([this] { StartAttempt(); }));
 }

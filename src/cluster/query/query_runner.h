@@ -13,9 +13,9 @@ namespace spantree {
 class QueryRunner {
  public:
   // `callback` gets the version of the answer, never within the constructor, and must destroy the
-  // runner. A shard drops a snapshot `lease` after the last message about it.
+  // runner. The query fails after `timeout`. A shard drops a snapshot `lease` after the last message about it.
   QueryRunner(QueryContext& context, ViewWaiter& views, SlotClient& client,
-              std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration lease,
+              std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration timeout, Duration lease,
               Callback<Version> callback);
   ~QueryRunner() { ReleaseSnapshots(); }
 

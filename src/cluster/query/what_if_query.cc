@@ -20,14 +20,13 @@ std::string CombineOutputs(std::string_view encoded_fragments,
 
 class WhatIfSnapshotQuery : public SnapshotQuery {
  public:
-  explicit WhatIfSnapshotQuery(WhatIfQuery query) : updates_(std::move(query.updates)) {}
+  explicit WhatIfSnapshotQuery(WhatIfQuery query) : query_(std::move(query)) {}
 
   std::optional<SlotTask> StartQuery(const SnapshotContext& context) override {
+    if (updates_.empty()) updates_ = DecodeUpdates(query_.encoded_updates);
     cuts_ = FindCuts(*context.view, updates_);
     std::vector<std::string> inputs(context.slots.size());
-    for (const Update& update : updates_) {
-      AppendEncodedUpdate(update, inputs[context.GetSlot(update.link.id).index()]);
-    }
+    AppendUpdatesBySlot(query_.encoded_updates, inputs);
     SlotTask task{&kWhatIfFunction, EncodeFragments(cuts_.fragments)};
     for (size_t index = 0; index < inputs.size(); ++index) {
       if (cuts_.links.empty() && inputs[index].empty()) continue;
@@ -48,11 +47,12 @@ class WhatIfSnapshotQuery : public SnapshotQuery {
     return std::move(result_);
   }
 
-  // FindCuts of kMaxUpdatesPerRequest updates takes longer than an epoch.
+  // FindCuts of many updates takes longer than an epoch.
   bool PinsSlotsFirst() const override { return true; }
 
  private:
-  const std::vector<Update> updates_;
+  const WhatIfQuery query_;
+  std::vector<Update> updates_;
   EpochCuts cuts_;
   AnalysisResult result_;
 };

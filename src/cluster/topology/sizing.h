@@ -21,9 +21,9 @@ inline constexpr uint64_t kCompactionBytesPerLink = 54;
 inline constexpr uint64_t kCheckpointBytesPerSite = 64;
 // What a forest node needs during an ordinary epoch, for each put between two new sites.
 inline constexpr uint64_t kEpochBytesPerPut = 600;
-// What a node with all roles needs for the largest request of such puts.
+// What a node with all roles needs for a batch of such puts.
 inline constexpr uint64_t kMaxRequestMemoryBytes =
-    kMaxUpdatesPerRequest * (kEpochBytesPerPut + 2 * kMemoryBytesPerNewSite + kMemoryBytesPerLink);
+    kUpdatesPerBatch * (kEpochBytesPerPut + 2 * kMemoryBytesPerNewSite + kMemoryBytesPerLink);
 
 // Updates other than puts are never refused for memory, so what they need follows a node's limit.
 // These bound the default history, the log's cached end, and the reserve for an epoch.

@@ -28,7 +28,7 @@ class LoadOptions:
     resolve_timeout_s: float  # How long clients keep retrying after the stop event.
     has_binary_bodies: bool = False
     has_bulk_writes: bool = False
-    has_large_requests: bool = False
+    max_large_request_rows: int = 0
     read_token: str | None = None
 
 

@@ -45,13 +45,14 @@ def make_oversized_requests(workload: Workload, exclusive: bool) -> list[Guarded
     links = json.dumps({"links": [{"link_id": 1}] * 1001})
     requests = [
         HttpRequest("/v1/tree", headers={"X-Padding": "x" * (16 << 10)}),
-        HttpRequest("/v1/updates", "", headers={"Content-Length": str((32 << 20) + 1)}),
-        HttpRequest("/v1/no-ops?first_version=1&version=100001"),
+        HttpRequest("/v1/updates", "", headers={"Content-Length": str((256 << 20) + 1)}),
+        HttpRequest("/v1/queries", "", headers={"Content-Length": str((32 << 20) + 1)}),
+        HttpRequest("/v1/no-ops?first_version=1&version=1000001"),
         HttpRequest("/v1/link-queries?tolerance=true", links),
     ]
-    if exclusive:  # Its 900 KB would disturb another writer's measurements.
+    if exclusive:  # Its 9 MB would disturb another writer's measurements.
         body = encode_row(workload.make_forbidden_update())
-        body += encode_row(workload.make_noop_update()) * 100_000
+        body += encode_row(workload.make_noop_update()) * 1_000_000
         for target in ("/v1/updates", "/v1/what-if"):
             requests.append(HttpRequest(target, body, BINARY_CONTENT_TYPE))
     return [(request, 413) for request in requests]

@@ -79,7 +79,7 @@ def run_writers(context: Context) -> None:
     ]
     if context.options.has_bulk_writes:
         tasks.append(BulkWriter(context, count + 4).run_imports)
-    if context.options.has_large_requests:
+    if context.options.max_large_request_rows:
         tasks.append(partial(LargeRequestWriter(context, count + 9).run_load, 1.0))
     deletion_done = threading.Event()
 

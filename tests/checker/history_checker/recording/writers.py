@@ -174,10 +174,11 @@ class LargeRequestWriter(Writer):
 
     def _generate_rows(self) -> list[str]:
         rows: list[str] = []
-        min_row_count = self.generator.choice((1500, 10_000))
-        while len(rows) < min_row_count:
+        while len(rows) < 10_000:
             rows += self.workload.generate_updates(self.generator)
-        return rows
+        row_count = self.generator.choice((1500, self.context.options.max_large_request_rows))
+        # One row is left for the marker.
+        return self.generator.choices(rows, k=row_count - 1)
 
 
 def make_unknown_session(session: str) -> str:
