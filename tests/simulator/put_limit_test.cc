@@ -52,6 +52,18 @@ uint64_t WriteUntilOverloaded(Scenario& scenario, uint64_t request_size) {
   return put_count;
 }
 
+TEST(PutLimitTest, FreePagesRefuseNoLargeRequest) {
+  for (const double utilization : {0.1, 0.86}) {
+    Scenario scenario(MakeConfig());
+    // Either way the node reports 164 MiB, which hold 386,000 puts together with the margin.
+    scenario.GetMachine(kForest).SetMemoryUtilization(utilization);
+    scenario.GetMachine(kForest).SetFreePageUtilization(0.86 - utilization);
+    scenario.world().RunFor(1s);
+    EXPECT_EQ(GetErrorCode(scenario.WriteOnce(0, MakePuts(1000, 400'000, 10))),
+              utilization < 0.5 ? std::nullopt : std::optional(wire::MEMORY_FULL));
+  }
+}
+
 TEST(PutLimitTest, BacklogFitsIntoTheReportedMemory) {
   Scenario scenario(MakeConfig());
   scenario.GetMachine(kForest).SetMemoryUtilization(0.89999);
