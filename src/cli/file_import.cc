@@ -101,9 +101,10 @@ class FileImport {
 
   void CheckAtomicRowCount(uint64_t row_count) const {
     if (!options_.is_atomic || row_count <= kMaxUpdatesPerRequest) return;
-    throw InputError(fmt::format(
-        "the input has more than {} rows, which is the limit of --atomic; divide it, or omit the flag",
-        kMaxUpdatesPerRequest));
+    throw InputError(
+        fmt::format("the input has more than {} rows, which is the limit of --atomic; divide it, "
+                    "or omit the flag",
+                    kMaxUpdatesPerRequest));
   }
 
   SessionId OpenSessionOnce() {
@@ -170,8 +171,7 @@ class FileImport {
   }
 
   size_t GetRowsPerRequest(bool is_bulk) const {
-    return options_.rows_per_request.value_or(is_bulk ? kRowsPerBulkRequest
-                                                      : kUpdatesPerBatch);
+    return options_.rows_per_request.value_or(is_bulk ? kRowsPerBulkRequest : kUpdatesPerBatch);
   }
 
   // Precedes the sending of the first `row_count` rows after the skipped ones.

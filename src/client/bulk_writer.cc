@@ -113,7 +113,8 @@ class BulkWriter {
   // Outside a run, a request is pending until its epoch commits, so the pending rows limit the size
   // of epochs and with it the throughput.
   size_t GetWindow() const {
-    const size_t limit = std::clamp<size_t>(kMaxPendingRows / options_.rows_per_request, 1, kMaxPipelinedWrites);
+    const size_t limit =
+        std::clamp<size_t>(kMaxPendingRows / options_.rows_per_request, 1, kMaxPipelinedWrites);
     return IsInBulkRun() ? std::min(limit, static_cast<size_t>(bulk_window_)) : limit;
   }
 

@@ -94,11 +94,13 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   });
 }
 
-awaitable<Result<WhatIfResult>> FetchWhatIf(Transport& transport, std::string_view body, size_t update_count) {
+awaitable<Result<WhatIfResult>> FetchWhatIf(Transport& transport, std::string_view body,
+                                            size_t update_count) {
   if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   const HttpRequest request{"POST", AppendReadOptions("/v1/what-if", transport.GetReadOptions()),
                             GetContentType(transport.options().update_encoding), body};
-  const Duration allowance = kWhatIfAllowance + CountUpdatesBeyondBatch(update_count) * kWhatIfAllowancePerUpdate;
+  const Duration allowance =
+      kWhatIfAllowance + CountUpdatesBeyondBatch(update_count) * kWhatIfAllowancePerUpdate;
   const auto response = co_await transport.SendWithRetries(
       request, transport.GetAttemptTimeout(body.size()) + allowance, nullptr);
   Result<WhatIfResult> result = ParseResponse(response, ParseWhatIf);
@@ -181,9 +183,9 @@ void Client::AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> ca
 
 void Client::RunWhatIf(std::span<const Update> updates, Callback<WhatIfResult> callback) {
   std::string body = FormatWriteBody(updates, transport_->options().update_encoding);
-  transport_->Spawn(
-      [&transport = *transport_, body = std::move(body), count = updates.size()] { return FetchWhatIf(transport, body, count); },
-      std::move(callback));
+  transport_->Spawn([&transport = *transport_, body = std::move(body),
+                     count = updates.size()] { return FetchWhatIf(transport, body, count); },
+                    std::move(callback));
 }
 
 void Client::Export(std::function<void(std::span<const Link>)> on_links,

@@ -141,7 +141,8 @@ HandlerResult HandleWhatIf(Connection& connection, Request& request) {
     return InsertSiteNames(FormatWhatIf(result.what_if), names);
   };
   HandlerResult answer = AnswerAnalysis(
-      connection, request, WhatIfQuery{scenario->update_count, std::move(scenario->encoded_updates)}, format_body);
+      connection, request,
+      WhatIfQuery{scenario->update_count, std::move(scenario->encoded_updates)}, format_body);
   co_return co_await std::move(answer);
 }
 

@@ -325,7 +325,8 @@ Result<RequestTarget> Connection::AdmitRequest(Parser& parser) try {
   const AccessHeaders access_headers{header[http::field::host], header[http::field::origin],
                                      header["Sec-Fetch-Site"], header["X-Requested-With"],
                                      header[http::field::authorization]};
-  const auto [access, request_class, takes_updates] = GetRoutePolicy(header.method_string(), target);
+  const auto [access, request_class, takes_updates] =
+      GetRoutePolicy(header.method_string(), target);
   max_body_bytes_ = takes_updates ? options.max_updates_body_bytes : options.max_body_bytes;
   if (parser.content_length().value_or(0) > max_body_bytes_)
     return DescribeReadError(http::error::body_limit);

@@ -63,7 +63,8 @@ void LeaderCaller::SendCall(LeaderCall call) {
       .hedge_delay = proposal.has_write() || proposal.has_delta()
                          ? timeouts_.GetWriteResendDelay(byte_count)
                          : timeouts_.GetResendDelay(),
-      .timeout = std::max(call.start_time + timeouts_.GetLogCallTimeout(proposal) - GetTime(), Duration(0))};
+      .timeout = std::max(call.start_time + timeouts_.GetLogCallTimeout(proposal) - GetTime(),
+                          Duration(0))};
   if (call.is_abandoned) {
     // A client that has shut down only its writes looks disconnected, and is served without a
     // fault.

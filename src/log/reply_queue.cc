@@ -46,7 +46,8 @@ void ReplyQueue::HandleCommitRecord() {
 }
 
 void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
-  const TimePoint deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout + Timeouts::GetLargeRequestAllowance(versions.last - versions.first + 1);
+  const TimePoint deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout +
+                             Timeouts::GetLargeRequestAllowance(versions.last - versions.first + 1);
   writes_.emplace(versions.last, PendingWrite{caller, versions.first, deadline});
 }
 

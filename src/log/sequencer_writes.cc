@@ -24,8 +24,8 @@ uint64_t ComputeRequestHash(const wire::WriteProposal& write) {
   return write.has_source_offset() ? ComputeChecksum(write.source_offset(), hash) : hash;
 }
 
-// The nodes reserve the memory for an epoch of one batch. Further updates need about as much as puts
-// during their epoch, so admission control counts them as puts.
+// The nodes reserve the memory for an epoch of one batch. Further updates need about as much as
+// puts during their epoch, so admission control counts them as puts.
 uint64_t CountAdmittedPuts(const wire::WriteProposal& write) {
   return std::max(CountPayloadPuts(write.encoded_updates()),
                   CountUpdatesBeyondBatch(write.update_count()));
@@ -184,8 +184,9 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
                                      ? put_refusal_
                                      : put_admission_.CheckPuts(put_count, last, gap_end);
   if (refusal && write.update_count() > kUpdatesPerBatch) {
-    refusal->message += fmt::format(
-        "; of this request's {} updates, all after the first {} count as puts", write.update_count(), kUpdatesPerBatch);
+    refusal->message +=
+        fmt::format("; of this request's {} updates, all after the first {} count as puts",
+                    write.update_count(), kUpdatesPerBatch);
   }
   return refusal;
 }

@@ -157,8 +157,10 @@ TEST_F(AdmissionTest, AcceptsATrailerUpToTheLimit) {
 }
 
 TEST_F(AdmissionTest, EnforcesByteAndConnectionLimits) {
-  const auto limited =
-      api.StartServer({.max_connections = 3, .max_body_bytes = 100, .max_buffered_bytes = 150, .max_updates_body_bytes = 100});
+  const auto limited = api.StartServer({.max_connections = 3,
+                                        .max_body_bytes = 100,
+                                        .max_buffered_bytes = 150,
+                                        .max_updates_body_bytes = 100});
   RawConnection first(*limited), second(*limited), third(*limited), fourth(*limited);
   EXPECT_THAT(fourth.Receive(), HasSubstr("maximum of 3 connections"));
   EXPECT_EQ(AnnounceBody(first, 100), "100 ");

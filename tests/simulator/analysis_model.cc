@@ -48,8 +48,8 @@ AnalysisResult AnswerAnalysisByModel(Model& model, const AnalysisQuery& query, V
     result.path.connected = std::get<PathMaxResult>(maximum).connected;
     ExtendPath(forest, path->site_a, path->site_b, result.path.links);
   } else if (const auto* what_if = std::get_if<WhatIfQuery>(&query)) {
-    auto [graph_links, no_op_indexes] =
-        ApplyScenario(IndexLinksById(forest.graph_links()), DecodeUpdates(what_if->encoded_updates));
+    auto [graph_links, no_op_indexes] = ApplyScenario(IndexLinksById(forest.graph_links()),
+                                                      DecodeUpdates(what_if->encoded_updates));
     const ModelForest changed(std::move(graph_links));
     result.what_if =
         CompareTrees(version, forest.summary(), ListLinks(forest.links()), changed.summary(),

@@ -17,10 +17,9 @@ class WhatIfTest : public testing::Test {
   // The scenario cuts every tree link, and one slot's search for it takes 400 ms.
   WhatIfTest() {
     for (const auto& [id, link] : scenario.ReadTree().links) {
-      updates.push_back(
-          updates.size() % 3 == 0
-              ? Update::MakeDelete(id)
-              : Update::MakeReprice(id, Cost::FromDecimal(id.value % 999 + 1, 9)));
+      updates.push_back(updates.size() % 3 == 0
+                            ? Update::MakeDelete(id)
+                            : Update::MakeReprice(id, Cost::FromDecimal(id.value % 999 + 1, 9)));
     }
     for (NodeId node = kFirstShard; node < kFirstShard + kShardCount; ++node) {
       scenario.GetMachine(node).SetComputationCost(Computation::kCutSearch,

@@ -41,7 +41,8 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
 }
 
 AnalysisQuery DecodeAnalysisQuery(const wire::AnalysisRequest& request) {
-  if (request.has_what_if_updates()) return WhatIfQuery{request.what_if_update_count(), request.what_if_updates()};
+  if (request.has_what_if_updates())
+    return WhatIfQuery{request.what_if_update_count(), request.what_if_updates()};
   if (request.has_path()) return DecodeStruct<PathQuery>(request.path());
   if (request.has_no_ops()) return DecodeStruct<NoOpsQuery>(request.no_ops());
   if (request.has_subtrees()) {

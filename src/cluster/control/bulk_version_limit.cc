@@ -54,8 +54,7 @@ uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t required_byt
   const double update_count =
       std::max({kMinUpdatesPerRequest, byte_count / (kBytesPerUpdate + kBytesPerTreeHit),
                 (byte_count - kBytesPerTreeHit * site_count) / kBytesPerUpdate});
-  return update_count >= kUpdatesPerBatch ? UINT64_MAX
-                                                   : static_cast<uint64_t>(update_count);
+  return update_count >= kUpdatesPerBatch ? UINT64_MAX : static_cast<uint64_t>(update_count);
 }
 
 // The budgets of the other forest nodes say nothing about these.

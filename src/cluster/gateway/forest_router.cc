@@ -29,8 +29,9 @@ wire::Message MakeRequestMessage(wire::ForestRequest request) {
 
 void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
                         Callback<ForestReply> callback) {
-  const Duration remaining_time =
-      arrival_time + kReplicaTimeout + GetSlotRoundTimeout(request.analysis()) - member_.runtime().GetTime();
+  const Duration remaining_time = arrival_time + kReplicaTimeout +
+                                  GetSlotRoundTimeout(request.analysis()) -
+                                  member_.runtime().GetTime();
   if (remaining_time <= Duration()) {
     return callback(Error{wire::UNAVAILABLE, "the read timed out while it waited for the log"});
   }

@@ -17,7 +17,8 @@ constexpr uint64_t kBytesPerWhatIfUpdate = 500;
 
 // Takes the updates of a what-if, which GetResult does not need.
 std::shared_ptr<SnapshotQuery> CreateQuery(AnalysisQuery& request) {
-  if (auto* what_if = std::get_if<WhatIfQuery>(&request)) return CreateWhatIfQuery(std::move(*what_if));
+  if (auto* what_if = std::get_if<WhatIfQuery>(&request))
+    return CreateWhatIfQuery(std::move(*what_if));
   if (const auto* no_ops = std::get_if<NoOpsQuery>(&request)) {
     return std::make_shared<NoOpVersionsQuery>(no_ops->versions);
   }
@@ -42,9 +43,11 @@ void AnalysisServer::HandleRequest(const Caller& caller, const wire::ForestReque
       waiting_bytes >= context_.budgets.waiting_request_bytes) {
     return context_.SendAnswer(caller, MakeOverloadError(queue.waiting_requests.size()));
   }
-  queue.waiting_requests.push_back({caller, DecodeAnalysisQuery(analysis),
-                                    Version(request.min_version()), request.ByteSizeLong(),
-                                    context_.runtime.GetTime() + kSlotQueueTimeout, GetSlotRoundTimeout(analysis), MemoryReservation(context_.runtime.GetMemoryAccount(), MemoryUse::kQuery)});
+  queue.waiting_requests.push_back(
+      {caller, DecodeAnalysisQuery(analysis), Version(request.min_version()),
+       request.ByteSizeLong(), context_.runtime.GetTime() + kSlotQueueTimeout,
+       GetSlotRoundTimeout(analysis),
+       MemoryReservation(context_.runtime.GetMemoryAccount(), MemoryUse::kQuery)});
   StartRound(queue);
 }
 

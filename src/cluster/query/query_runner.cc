@@ -33,8 +33,8 @@ bool AreAtVersion(const auto& replicas, Version version) {
 }  // namespace
 
 QueryRunner::QueryRunner(QueryContext& context, ViewWaiter& views, SlotClient& client,
-                         std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration timeout, Duration lease,
-                         Callback<Version> callback)
+                         std::shared_ptr<SnapshotSteps> steps, Version min_version,
+                         Duration timeout, Duration lease, Callback<Version> callback)
     : context_(context),
       views_(views),
       client_(client),

@@ -13,10 +13,11 @@ namespace spantree {
 class QueryRunner {
  public:
   // `callback` gets the version of the answer, never within the constructor, and must destroy the
-  // runner. The query fails after `timeout`. A shard drops a snapshot `lease` after the last message about it.
+  // runner. The query fails after `timeout`. A shard drops a snapshot `lease` after the last
+  // message about it.
   QueryRunner(QueryContext& context, ViewWaiter& views, SlotClient& client,
-              std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration timeout, Duration lease,
-              Callback<Version> callback);
+              std::shared_ptr<SnapshotSteps> steps, Version min_version, Duration timeout,
+              Duration lease, Callback<Version> callback);
   ~QueryRunner() { ReleaseSnapshots(); }
 
   // Returns the snapshots on which the last task has run. The caller must renew or release them.
