@@ -199,8 +199,11 @@ MemoryReserve ForestService::GetMemoryReserve() const {
   // A rebuild holds two bases and the layers, and so does the replay of its epochs after a restart.
   const ForestReplica& replica = components_->replica;
   const uint64_t site_count = replica.CountSites();
+  // As in ReserveSites, so that puts are refused before that stops a serving replica.
+  const uint64_t bytes_per_site =
+      IsLargerNodeServing() ? kMemoryBytesPerNewSite : kMemoryBytesPerSite;
   // After a bulk run the history is empty, and the graph must not take its memory.
-  return {kMemoryBytesPerSite * site_count + replica.history().GetUnusedBytes(site_count) +
+  return {bytes_per_site * site_count + replica.history().GetUnusedBytes(site_count) +
           GetEpochReserveBytes(ServiceKind::kForest, runtime().GetMemoryLimitBytes())};
 }
 

@@ -1,0 +1,33 @@
+# Four defects of nodes with too little memory
+
+**Found by** an independent tester (a model), who filled nodes of 100 MiB to 4 GiB with requests of the default size.
+
+## A full node refused small connecting subtrees
+
+**Cause.** The reservation followed the size of the tree. On a full node of 400 MiB, a result of 5,000 links needed 119 MiB, and got `503 memory_full`.
+
+**Fix.** After a refusal, the search runs within the 64 MiB that a full node grants. Only a larger result is refused.
+
+**Test.** `test_full_node_answers_a_connecting_subtree_by_the_size_of_its_result`.
+
+## A serving replica stopped before puts were refused
+
+**Cause.** The admission of puts counted 150 bytes per site, and the check that stops an outgrown replica 200. A node of 1,500 MiB beside one of 16 GiB stopped its replica
+at 7.4M sites, and one of 3,072 MiB at 15.6M, while the import continued.
+
+**Rejected fix.** With 150 bytes and the reserve for an epoch in that check, the replica kept serving, but the node of 3,072 MiB peaked at 2,732, 3,065 and 3,088 MiB.
+Two equal nodes of that size peaked at 2,523 to 2,905 MiB.
+
+**Fix.** While a larger node serves the forest, the admission counts 200 bytes too.
+
+**Test.** `test_puts_are_refused_before_a_serving_forest_replica_is_stopped`.
+
+## Open: an outgrown replica exceeds its limit before it stops
+
+It checks its memory between the steps of its replay, and those follow the epochs of the larger node. With requests of 100,000 puts or a bulk run, nodes of 60, 100 and 200 MiB peaked at
+79, 104 and 210 to 228 MiB. A fix must reserve the memory before it reads and applies the records. A node that downloads an oversized checkpoint stays within its limit.
+
+## Open: `apply` repeats a batch that cannot fit
+
+A full node of 400 MiB takes 72,000 to 86,000 deletes or reprices at once, and the default batch has 100,000. The client retries `memory_full`, which is often temporary,
+for 600 s. A fix must divide the refused batch, and renumber the later requests of its session.

@@ -1,0 +1,62 @@
+"""Nodes that have too little memory for the graph, or for requests of the default size."""
+
+from fault_cluster import wait_for_result
+from known_issues import check_promise, mark_known_issue
+from test_admission_limits import read_peak_mib
+from test_buffer_memory import fill_with_path_graph
+
+
+def test_puts_are_refused_before_a_serving_forest_replica_is_stopped(make_cluster, tmp_path):
+    limit_mib = 1500  # Smaller nodes reserve a larger share for an epoch, and so are full earlier.
+    with open(tmp_path / "graph.csv", "w") as graph_file:
+        graph_file.write("link_id,site_a,site_b,cost\n")
+        graph_file.writelines(f"{each},{2 * each},{2 * each + 1},1\n" for each in range(4_500_000))
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {
+        0: ["--role", "log+forest+shard", "--memory-limit", "16GiB"],
+        1: ["--role", "forest", "--memory-limit", f"{limit_mib}MiB"],
+    }
+    cluster.start_and_wait(cluster.members)
+
+    result = cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", "--timeout", 5)
+    assert "do not fit into" not in cluster.read_log(1)
+    assert result.returncode == 1 and "node 1 " in result.stderr, result.stderr
+    assert read_peak_mib(cluster, 1) <= limit_mib
+
+
+@mark_known_issue(
+    "the replica checks its memory only after it has replayed a batch", is_strict=False
+)
+def test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs(
+    make_cluster, tmp_path
+):
+    limit_mib = 60
+    rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(800_000))
+    (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {
+        0: ["--role", "log+forest+shard", "--memory-limit", "4GiB"],
+        1: ["--role", "forest", "--memory-limit", f"{limit_mib}MiB"],
+    }
+    cluster.start_and_wait(cluster.members)
+    cluster.kill_nodes([1])
+    result = cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", nodes=[0])
+    assert result.returncode == 0, result.stderr
+
+    cluster.start_nodes([1])
+    wait_for_result(lambda: "do not fit into" in cluster.read_log(1), "node 1 stops its replica")
+    peak_mib = read_peak_mib(cluster, 1)
+    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+
+
+@mark_known_issue("the command repeats a refused batch instead of dividing it")
+def test_apply_deletes_the_links_of_a_small_full_node(make_cluster, tmp_path):
+    rows = (f"delete,{link_id}\n" for link_id in range(100_000))
+    (tmp_path / "deletes.csv").write_text("op,link_id\n" + "".join(rows))
+    cluster = make_cluster(1, ["--memory-limit", "150MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    fill_with_path_graph(cluster)
+
+    result = cluster.run_command("apply", tmp_path / "deletes.csv", "--timeout", 3)
+    assert result.returncode == 0 or "--batch-rows" in result.stderr, result.stderr
+    check_promise(result.returncode == 0, result.stderr)
