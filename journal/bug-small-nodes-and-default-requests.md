@@ -1,4 +1,4 @@
-# Four defects of nodes with too little memory
+# Five defects of nodes with too little memory
 
 **Found by** an independent tester (a model), who filled nodes of 100 MiB to 4 GiB with requests of the default size.
 
@@ -31,3 +31,8 @@ It checks its memory between the steps of its replay, and those follow the epoch
 
 A full node of 400 MiB takes 72,000 to 86,000 deletes or reprices at once, and the default batch has 100,000. The client retries `memory_full`, which is often temporary,
 for 600 s. A fix must divide the refused batch, and renumber the later requests of its session.
+
+## Open: an idle node calls itself overloaded by a what-if
+
+A what-if of 1,000,000 updates gets `503 memory_full` at 800 MiB, `429` at 1,000 MiB, and its answer at 1,200 MiB. The account does not know which reservations
+belong to one request, so it takes that of the body for another's.

@@ -1,5 +1,6 @@
 """Nodes that have too little memory for the graph, or for requests of the default size."""
 
+from cluster_processes import TIMEOUT_S
 from fault_cluster import wait_for_result
 from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
@@ -60,3 +61,13 @@ def test_apply_deletes_the_links_of_a_small_full_node(make_cluster, tmp_path):
     result = cluster.run_command("apply", tmp_path / "deletes.csv", "--timeout", 3)
     assert result.returncode == 0 or "--batch-rows" in result.stderr, result.stderr
     check_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_issue("the what-if's own body counts as the memory of another request", is_strict=False)
+def test_idle_node_says_that_it_is_too_small_for_a_what_if(make_cluster):
+    cluster = make_cluster(1, ["--memory-limit", "1000MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    body = "op,link_id\n" + "".join(f"delete,{link_id}\n" for link_id in range(1_000_000))
+    status, reply = cluster.send_request(0, "/v1/what-if", body, timeout_s=TIMEOUT_S)
+    assert status in (200, 429, 503), reply
+    check_promise(status != 429, reply)
