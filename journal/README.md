@@ -174,6 +174,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
 - [bug-blocked-exit-message](bug-blocked-exit-message.md): A node did not exit while standard error was blocked
 - [bug-bulk-backoff-lost-at-election](bug-bulk-backoff-lost-at-election.md): A new leader forgot the backoff between bulk runs
+- [bug-bulk-commit-timer-ends](bug-bulk-commit-timer-ends.md): A bulk run was never committed
 - [bug-bulk-memory-overrun](bug-bulk-memory-overrun.md): A bulk run exceeded the memory limit
 - [bug-bulk-write-invisible](bug-bulk-write-invisible.md): Reads missed bulk writes that had got status 200
 - [bug-ca-replacement-fails-writes](bug-ca-replacement-fails-writes.md): The replacement of the CA lost messages, and an untrusted peer kept receiving

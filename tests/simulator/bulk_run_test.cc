@@ -399,6 +399,22 @@ TEST(BulkRunTest, SurvivesARestartOfEveryForestAndShard) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, CommitsAlthoughTheClocksSlowDownWhileItAwaitsASlot) {
+  BulkScenario scenario;
+  for (NodeId node = kFirstShard; node < kFirstShard + 3; ++node)
+    scenario.GetMachine(node).CutPower();
+  scenario.StoreNewLinks(20);
+  const Version version = scenario.EndRun();
+  scenario.world().RunFor(5s);
+  for (NodeId node = kFirstForest; node < kFirstShard; ++node)
+    scenario.GetMachine(node).SetClockRate(0.9);
+  scenario.world().RunFor(1s);
+
+  scenario.GetMachine(kFirstShard + 2).Start();
+  scenario.WaitUntilVisible(version);
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, DoesNotCommitWhileASlotHasNoReplica) {
   BulkScenario scenario;
   const Version base_version = scenario.ReadTree().version;

@@ -17,12 +17,22 @@ BulkCommitter::BulkCommitter(Member& member, wire::StagingRequest request, Delta
 
 void BulkCommitter::SendDueRequests() {
   const TimePoint now = member_.runtime().GetTime();
-  if (staged_slots_ && !staged_slots_->TakeDueRequest(member_.slots(), now)) return;
   if (!staged_slots_) {
     staged_slots_.emplace(ScatterGather::Timing{.min_hedge_delay = kRequestInterval,
                                                 .retry_interval = kRequestInterval},
                           now);
+    SendRequests();
+  } else if (staged_slots_->IsComplete()) {
+    return;
+  } else if (staged_slots_->TakeDueRequest(member_.slots(), now)) {
+    SendRequests();
   }
+  // A timer fires before the deadline if the clock has slowed down, and then finds no request due.
+  member_.runtime().Schedule(staged_slots_->GetDeadline() - now,
+                             lifetime_.Guard([this] { SendDueRequests(); }));
+}
+
+void BulkCommitter::SendRequests() {
   wire::Message message;
   *message.mutable_cluster()->mutable_staging_request() = request_;
   for (const NodeId node : member_.placement().forest().nodes()) {
@@ -30,8 +40,6 @@ void BulkCommitter::SendDueRequests() {
                        member_.timeouts().GetStagingReplyTimeout(),
                        lifetime_.Guard(std::bind_front(&BulkCommitter::HandleReply, this)));
   }
-  member_.runtime().Schedule(staged_slots_->GetDeadline() - now,
-                             lifetime_.Guard([this] { SendDueRequests(); }));
 }
 
 void BulkCommitter::HandleReply(const Result<wire::Message>& reply) {

@@ -18,6 +18,7 @@ class BulkCommitter {
 
  private:
   void SendDueRequests();
+  void SendRequests();
   void HandleReply(const Result<wire::Message>& reply);
   void CommitDelta();
 
