@@ -63,3 +63,9 @@ Nine nodes of 500 MiB with 4.5M links lost a zone of three. Puts were then refus
 | Use the higher of a node's two reports | No refusal. Four of six slot replicas were rebuilt. |
 
 The cost is that a replica which would only just fit is not rebuilt. Its slot then keeps the log, as if no node had the memory.
+
+## Still open
+
+In one full test run, a full node of 200 MiB peaked at 203 MiB under requests of 34,000 reprices; six earlier runs had peaked at 166 to 177.
+The memory of an epoch is an estimate that the admission compares with reports, and no reservation. `test_largest_reprice_requests_stay_within_a_small_memory_limit`
+is therefore an expected failure again. Its refusal of 100,000 updates must still hold.
