@@ -130,3 +130,26 @@ the drain rate, the import time and the restart time of the full graph on 12 nod
 
 The second run asks whether the paced jobs and the rarer merge among slots have removed the slow state, and what overlapped epochs gain when each role has its own cores.
 The third asks for the 5-minute lag and sustained rate, and alternates drains with and without the overlap, each after a restart.
+
+Each run had other machines and another seed, and was verified. Lags are p50 and p99.9.
+
+| | 02b1a6a | d9106cf7 | 5776a70a |
+|---|---|---|---|
+| Import until healthy, s | 276, in three bulk runs | 118 | 126 |
+| `tree-raises` | 189, 897 (90 s) | 80, 367 (90 s) | 54, 193 (300 s) |
+| `tree-hits`; `metro` | 196, 1,012; 49, 152 | 142, 489; 53, 126 | |
+| `tree-burst`, maximum | 3,030 | 1,232 | |
+| First write after a restart, s | 59 | 27 | 43, 50, 36, 46 |
+| Peak bytes per site at the planner's load | 221 | 146 | 144 |
+
+**A wrong guess.** In the first run the epochs took 30 ms for 13 s, and 90 to 400 ms from then on. That looked like a deeper splice stack, and the profile's thread
+names suggested a serial search. Neither was the cause: the pool's threads inherit their creator's name, and `/proc/stat` showed that the slow periods of both first runs
+were those in which a host withheld 2 to 4 of a node's cores. The merge among the slots then made every slot wait for that node. So the columns differ by their
+hosts as well as by their code, and a run should record the steal time.
+
+An epoch takes its fixed time over 1 - c / 20 µs, where c is the time per update and 20 µs the interval between updates. Without steal c is 9 to 13 µs. A node that is
+half as fast therefore multiplies the lag, and three forest nodes are all cells, so none can be left out.
+
+In the third run the host withheld little. Its slowest epochs are runs of three to five in which the search takes 40 to 60 ms instead of 10, and single transfers of
+60 to 110 ms. Neither was traced. The restarts of that run each followed an overload, and the forest's replay took 8 to 30 s.
+[overlapped-epochs.md](overlapped-epochs.md) has its drains.

@@ -1,0 +1,35 @@
+# Overlapped epochs
+
+## Problem
+
+An epoch's stages ran in turn. In a drain of the full graph on 12 nodes, an epoch of 420,000 tree hits took 1,110 ms: 540 in the coordinator's cut, plan and apply,
+320 in the slots, and the rest in transfers and the cells' merge. A prototype projected up to twice the rate if the slots search for the next epoch meanwhile.
+
+## Design
+
+[docs/algorithm.md](../docs/algorithm.md#overlapped-epochs) has the proof. Unlike in the prototype, a slot stores no update before its epoch has committed: it only
+omits the previous epoch's changed links from its search. So any failure falls back to an ordinary attempt, and the log and the checkpoints are unchanged.
+A property test compares each delta with that of an ordinary epoch, and the simulator fails every role at every step of an overlap.
+
+## Result: no gain is shown
+
+Drains of `tree-hits` on the full graph and 12 nodes, in 1,000 updates/s. `--min-overlapped-epoch-updates 1000000000` turns the overlap off.
+
+| Commit | Without | With | Conditions |
+|---|---|---|---|
+| 5776a70a | 408; 490 | 426; 491 | Alternating, each after a restart |
+| d9106cf7 | 479 | 389 | The run with the overlap came first, on a busier host |
+
+On one shared machine with 5M sites it gained 5 to 10%, at a load average of 90.
+
+| Critical path in the second pair, ms per epoch | Without | With |
+|---|---|---|
+| Transfers and waits | 138 | 5 |
+| Advance, search and the merge among the slots | 370 | 149 |
+| Cut, the cells' merge, plan and apply | 385 | 500 |
+
+The overlap hides what it should, but its epochs had 320,000 updates instead of 436,000, and the last row is 1.6 µs per update instead of 0.9. The likely causes: the coordinator finds cuts twice, and classifies the
+changed links that the cells classified before. The peaks were also higher with it: 186 and 214 bytes per site against 180 and 195, and 101 per link against 93 and 99.
+
+It is on by default, but has not earned that. It pays only if the coordinator's stages become faster, or move back to the cells. Otherwise it should be removed.
+Not measured: an idle machine, 64 nodes, and a sustained rate without it.
