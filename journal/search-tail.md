@@ -13,7 +13,7 @@ A temporary patch logged each epoch's critical path. It also logged the wall tim
 |---|---|---|
 | For a second, searches took 30 to 63 ms with 12 to 19 ms of CPU time and up to 83 preemptions | All replicas reach the relabelling limit together, and each job took all cores. A nice value of 5 does not keep it from preempting a task that the search waits for. | A job starts on one thread. Its share of the threads is the square of the backlog that has arrived since, where 1 is the interval between two jobs. |
 | An `advance` of 31 ms beside a `malloc_trim` of 55 ms; further trims of 25 to 50 ms every few seconds | Each new peak of the large arrays trimmed every arena, under its lock | Trim only if malloc's resident free memory exceeds a 32nd of the arrays, and check that after a slot's load |
-| On 12 nodes, `shard_merge` took 10 to 200 ms from 3,000 cuts on | Three slots waited for their slowest, which a hedge cannot shorten, to save their cell under 1 ms | Merge only for a saving of 100,000 links. That number is calculated, not tuned: 15 ms at 150 ns per link. |
+| On 12 nodes, `shard_merge` took 10 to 200 ms from 3,000 cuts on | Three slots waited for their slowest, which a hedge cannot shorten, to save their cell under 1 ms. The slow ones had lost their cores to the host. | Merge only for a saving of 100,000 links. That number is calculated, not tuned: 15 ms at 150 ns per link. |
 | Peaks every 3 s: epochs of 21 to 38 ms instead of 9, slower in all stages | They coincide with the forest's base rebuild. **The guess of a slot's job was wrong.** | None in the slots |
 
 **Scans that sustain themselves.** A store became eager after a few large splices, and lazy again only below half that size. A stall causes large splices at any load, and
@@ -54,6 +54,20 @@ CPU ms on one thread, in every eighth epoch of a replay. Old and new ran side by
 | `regions-2`, 17M links, 1,500 updates | 12.6, 13.1 | 25.8, 23.6 | 39.2, 37.5 |
 
 The estimate had been a factor of two. The search now examines 1.4 to 1.9 times as many entries, since it reads small buckets whole.
+
+## Result
+
+`bench/run.sh tree-raises --sites 5000000 --duration 25`, three alternating rounds on a 32-core AMD EPYC virtual machine, all verified. The new commit also has that
+period's changes to the forest and the epochs, so this is not the gain of the changes above alone. **The target of 50 ms is not met.**
+
+| | 02b1a6a | f8edae5 |
+|---|---|---|
+| Lag p50 | 25; 21; 21 | 18; 22; 30 |
+| Lag p99 | 182; 154; 179 | 36; 51; 102 |
+| Lag p99.9 | 237; 191; 246 | 59; 96; 127 |
+| Maximum lag | 245; 207; 259 | 75; 114; 140 |
+| Cores per node | 3.8; 3.6; 3.6 | 2.6; 2.6; 2.6 |
+| Seconds for which the virtual CPUs waited for the host | 32; 22; 4 | 8; 24; 94 |
 
 ## What is left
 
