@@ -128,7 +128,12 @@ class Client(TreeReads):
         return self._writer.write_graph(updates, unused_ids, literal_names)
 
     def apply_updates(
-        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False, atomic: bool = False
+        self,
+        updates: Iterable[Any],
+        *,
+        columns: Columns | None = None,
+        literal_names: bool = False,
+        atomic: bool = False,
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
@@ -137,7 +142,9 @@ class Client(TreeReads):
         """
         encoded = EncodedUpdates(updates, columns or {}, None, atomic)
         self._write_order.select_queue(None)
-        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts, is_atomic=atomic)
+        return self._writer.write_rows(
+            encoded.objects, literal_names, encoded.site_texts, is_atomic=atomic
+        )
 
     def run_what_if(
         self,

@@ -79,7 +79,12 @@ class SourceWriter:
             self._resources.close()
 
     def apply_updates(
-        self, updates: Iterable[Any], *, offset: str | None, columns: Columns | None = None, atomic: bool = False
+        self,
+        updates: Iterable[Any],
+        *,
+        offset: str | None,
+        columns: Columns | None = None,
+        atomic: bool = False,
     ) -> model.WriteResult:
         """Like Client.apply_updates. The last request also stores `offset`, unless that is None."""
         rows = EncodedUpdates(updates, columns or {}, None, atomic)
@@ -96,7 +101,12 @@ class SourceWriter:
         )
 
     def put_links(
-        self, links: Iterable[Any], *, offset: str | None, columns: Columns | None = None, atomic: bool = False
+        self,
+        links: Iterable[Any],
+        *,
+        offset: str | None,
+        columns: Columns | None = None,
+        atomic: bool = False,
     ) -> model.WriteResult:
         """Like Client.put_links, with its bulk path, for links with ids. See apply_updates."""
         rows = EncodedUpdates(links, columns or {}, 1, atomic)

@@ -116,7 +116,13 @@ class Writer:
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
             )
         result = self.write_rows(
-            updates.objects, literal_names, updates.site_texts, is_bulk, session, offset, updates.is_atomic
+            updates.objects,
+            literal_names,
+            updates.site_texts,
+            is_bulk,
+            session,
+            offset,
+            updates.is_atomic,
         )
         if is_bulk:
             request = make_local_total_request(result.version)

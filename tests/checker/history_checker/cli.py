@@ -195,7 +195,15 @@ def add_load_arguments(
     add("--session-timeout", type=float, default=600, help="that of the nodes, in seconds")
     add("--resolve-timeout", type=float, default=timeout_s, help="seconds of retries at the end")
     add("--binary-bodies", action="store_true", help="send half of the writes in binary")
-    add("--large-requests", type=int, nargs="?", const=10_000, default=0, metavar="ROWS", help="also write requests of up to this many rows, which the log relays")
+    add(
+        "--large-requests",
+        type=int,
+        nargs="?",
+        const=10_000,
+        default=0,
+        metavar="ROWS",
+        help="also write requests of up to this many rows, which the log relays",
+    )
     add("--bulk", action="store_true", help="alternate between bulk imports and other writes")
 
 
