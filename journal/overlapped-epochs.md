@@ -32,4 +32,5 @@ The overlap hides what it should, but its epochs had 320,000 updates instead of 
 changed links that the cells classified before. The peaks were also higher with it: 186 and 214 bytes per site against 180 and 195, and 101 per link against 93 and 99.
 
 It is on by default, but has not earned that. It pays only if the coordinator's stages become faster, or move back to the cells. Otherwise it should be removed.
-Not measured: an idle machine, 64 nodes, and a sustained rate without it.
+Three nodes on an idle machine drained 564,000 to 593,000/s with it, against 551,000 to 604,000 at 048f1bb on another day, and peaked 1.1 to 1.4 GiB higher.
+Not measured: that pair on one commit, 64 nodes, and a sustained rate without it.

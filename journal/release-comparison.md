@@ -127,3 +127,22 @@ slots is a guess that was not traced.
 
 The no-op query takes 1.2 to 1.6 ms instead of 0.7 to 0.9, and a few interfaces take 10 to 40% longer. The median lag of `metro` is about 0.4 ms higher.
 Their causes were not found. They are accepted for the lag of `tree-hits`, and for linearizable reads that take less than half the time.
+
+## 5M sites at 048f1bb
+
+Before the paced jobs, the smaller forest and the overlapped epochs, with the method of docs/performance.md:
+
+| Load | Figure | 5f70cec | 048f1bb |
+|---|---|---|---|
+| Import, 5M sites | Seconds | 18.8; 17.1; 16.3 | 15.4; 15.8; 15.3 |
+| `tree-hits` | Lag p50 | 59; 69; 64 | 15; 17; 16 |
+| | Lag p99 | 155; 173; 153 | 83; 46; 54 |
+| | Lag p99.9 | 188; 208; 208 | 138; 63; 72 |
+| | Maximum lag | 199; 222; 228 | 149; 73; 83 |
+| | Read p50 | 1.1; 2.2; 2.2 | 0.40; 0.41; 0.40 |
+| | Read p99 | 37; 41; 37 | 3.8; 3.2; 3.3 |
+| | CPU per node, % of a core | 679; 689; 724 | 330; 341; 335 |
+| | Highest peak of a node, bytes per link replica | 102; 109; 108 | 100; 100; 99 |
+| Overload | Drain, 1,000 updates/s | 604; 562; 563 | 602; 551; 604 |
+| | Read p99 | 150; 124; 146 | 113; 126; 94 |
+| | Highest peak of a node, MiB | 5,444; 5,765; 5,743 | 5,528; 5,432; 5,463 |

@@ -58,3 +58,8 @@ p99.9 about 10 ms higher at 1M sites and 15 to 55 ms at 5M. The likely cause is 
 
 At 40M sites with 2.1M changed links, the first takes 7 s and the second 14 s ([all times](../docs/snapshots.md#times)). Python took 22 s, of which about 15 s were its own.
 Decoding line by line, so that the JSON objects are freed at once, cut its own part to about 6.5 s for 2.0M links.
+
+## Open: a false expiry
+
+`ForestRouter::FindPossibleSource` takes two negative replies for an expiry. That misses the holders if the forest has four or more replicas, or if two of three have restarted.
+A record under faults had 72 such answers in 100,331. `test_snapshot_in_partition.py` is an expected failure.
