@@ -1,13 +1,65 @@
 # Slots that split and merge
 
-**Not in the product.** The code is in commit 2e6505c. Every split reloads every link, and one wave took 187 s. Its range server also filtered out
-foreign links instead of refusing the file, which lost links in four of nine runs with a misplaced checkpoint. Only the `Slot` type was kept.
-The cluster map stores no slot ids: entry *i* of *n* is slot *i*/*n*, so the maps of all releases decode unchanged.
+There were two designs. The second is in the product. The first is in commit 2e6505c, and its record follows below.
+
+## The second design: two whole layouts and one switch
+
+### Why the first was not ported as it stood
+
+The first replaced a few slots at a time, so for the whole resize the active slots had two counts. Since then, link exports, the query service, backups,
+the forest rebuild and the offline recovery have all come to index one list of slots, and each would have needed hash ranges and deduplication.
+With `next_slots`, `slots` and `retired_slots` as three lists, they still see one count in every revision, the maps of all releases decode unchanged, and a resize
+can be cancelled by clearing one list. Only an epoch mixes two counts, for about one report interval, and its coverage was already a union of ranges.
+
+The price is the reason for which the first design rejected this one: a node needs the memory for both layouts. The rebalancer reduces that, since it runs while a
+split cannot start. From 3 nodes to 12, each node then holds a third of the links and needs another third. But **a cluster whose shard nodes are more than about 40% full
+does not change its count**, and behaves as before. That includes a cluster of the size that `spantree plan` prints.
+
+### The data loss
+
+The first design's range server dropped the links outside the requested range, so another slot's file passed as a valid, smaller one. `SlotAssembly` has no range server. It downloads whole files
+with `CheckpointDownload`, which checks the recorded name, the history and the slot of every link, and filters only afterwards. It streams from disk, so it holds only
+the log's updates between the sources' versions in memory. From 3 slots to 9 it transfers three times the bytes of a range.
+
+A file of slot 0/9 has only links of slot 0/3, so no check of the links can tell them apart. The name therefore has the count, except for the founding one.
+A backup rewrites such a file as `slot-N`, which keeps its format.
+
+### The slot count
+
+One slot per shard node up to 32, then one per three nodes, so that each still holds a replica. **32 is not measured.** On 12 machines with 40M sites, 9 slots of 45M links search 1,500 cuts
+in 4 to 10 ms, much of it per slot, which argues for a bound but does not locate it. Founding and merging still give one slot per shard node.
+
+### Wrong guesses
+
+| Found by | Fault | Fix |
+|---|---|---|
+| A counter in `--resize` | A resize starts only in a healthy cluster, so the count changed under faults in 8 of 400 seeds, although it changed in 288 | A further phase starts a resize and then resumes the faults. Of 200 seeds, 160 split and 27 merged under faults, of 29 kinds. |
+| Removing the checks | The first test of the data loss passed without them. It emptied slot 0/4, which the loader's check of empty files probably caught. | It misplaces slot 1/3, whose successors have a second source. Without the checks it fails with 5 tree links missing. |
+| Reading | A node without the disk space would start and cancel a resize forever | The start checks the disk space |
+
+### Verified
+
+Fresh simulator seeds passed: 600 of `--resize`, 200 of `--resize --bulk`, and 300 each of the default mode, `--bulk`, `--old-disks` and `--competing-deltas`. Each ends by reading every link.
+`test_slot_resizing.py`, which takes backups and exports during a split of real processes and restores three of them, passed 20 of 20 runs.
+
+### Not done
+
+- The full CI and the sanitizers have not run on it, and no merge has run on real processes.
+- **No speed was measured**, neither of a grown cluster against a founded one, nor of a resize or the lag during it. `MapPlannerTest` shows only that 3 nodes grown to 12 have the slot count, the role counts and the balance of 12 founded ones.
+  No resize has run on more than a few thousand links with a check of every link, or on separate machines.
+- A node without a replica reports no free disk space, so the check at the start passes for it. A cancelled resize has no backoff beyond the end of its cause.
+- The updates that `SlotAssembly` holds are outside the memory account. They can include a slot's share of a bulk run.
+- `spantree status` says that the cluster is not healthy during a resize, but only the leader's log says why.
+- A backup that overlaps the switch starts again if it needs a further source. No test forces that, or the refusal of an earlier release's backup client.
+
+## The first design: waves of overlapping slots
+
+Every split reloads every link, and one wave took 187 s. Its range server filtered out foreign links instead of refusing the file, which lost links in four of nine runs with a misplaced checkpoint.
 
 A cluster kept its founding slot count. Grown from 3 nodes to 12, six of its nine shard nodes searched nothing, and no node
 could hold less than a third of the links.
 
-## What names a slot
+### What names a slot
 
 | Option | Verdict |
 |---|---|
@@ -23,7 +75,7 @@ deduplicated, and for merges among shards, whose members stay disjoint.
 Each new count reloads all links, so the count follows the nodes with a tolerance. Without one, a failed log member's
 successor, which gives up its shard role, would reload a cluster of 1,000 nodes.
 
-## Where a new replica gets its links
+### Where a new replica gets its links
 
 The old slots' checkpoints have different versions. A loader with one version per range would have had to know that in the
 no-op log, the claim and bulk staging. Instead the download applies the log's updates between the lowest and the highest
@@ -33,7 +85,7 @@ did not change, and a forest rebuild and a backup use the same ranges. The backu
 The source filters. From 3 slots to 19, whole files would be about seven times the bytes. It still reads the whole file
 for each new replica. Letting two replicas copy from the third would save two thirds of that, and add a step to each wave; it was not tried.
 
-## Measurements
+### Measurements
 
 Commit 0707d9b on one-core machines grew from 3 to 32 nodes with 10M links in 66 s, and shrank back in 64 s, at a maximum lag of 1,008 ms.
 The grown cluster drained 202,000, 252,000 and 214,000 `tree-hits`/s, and a founded one 245,000, 246,000 and 257,000.
@@ -47,7 +99,7 @@ The grown cluster drained 202,000, 252,000 and 214,000 `tree-hits`/s, and a foun
 | A cluster that release 0.1.0 had grown from 3 to 12 processes, restarted with this version | Its 3 slots became 9, by 27 downloads. Verified. |
 | `backup` of 4M links from 3 processes, six runs each, alternately in threes | 0.69-0.79 s through ranges, against 0.80-1.45 s with release 0.1.0 |
 
-## Wrong guesses
+### Wrong guesses
 
 | Found by | Fault | Fix |
 |---|---|---|
