@@ -11,7 +11,7 @@ An epoch's stages ran in turn. In a drain of the full graph on 12 nodes, an epoc
 omits the previous epoch's changed links from its search. So any failure falls back to an ordinary attempt, and the log and the checkpoints are unchanged.
 A property test compares each delta with that of an ordinary epoch, and the simulator fails every role at every step of an overlap.
 
-## Result: no gain is shown
+## Result: at most a tenth, and nothing on the full graph
 
 Drains of `tree-hits` on the full graph and 12 nodes, in 1,000 updates/s. `--min-overlapped-epoch-updates 1000000000` turns the overlap off.
 
@@ -20,7 +20,8 @@ Drains of `tree-hits` on the full graph and 12 nodes, in 1,000 updates/s. `--min
 | 5776a70a | 408; 490 | 426; 491 | Alternating, each after a restart |
 | d9106cf7 | 479 | 389 | The run with the overlap came first, on a busier host |
 
-On one shared machine with 5M sites it gained 5 to 10%, at a load average of 90.
+On one idle machine, in three alternating runs that were not verified, 5M sites drained 504 to 559 without it and 555 to 606 with it on 12 pinned nodes,
+and 661 to 670 against 682 to 695 on three. `region-reprice` with 3M sites was 15% slower with it.
 
 | Critical path in the second pair, ms per epoch | Without | With |
 |---|---|---|
@@ -33,4 +34,4 @@ changed links that the cells classified before. The peaks were also higher with 
 
 It is on by default, but has not earned that. It pays only if the coordinator's stages become faster, or move back to the cells. Otherwise it should be removed.
 Three nodes on an idle machine drained 564,000 to 593,000/s with it, against 551,000 to 604,000 at 048f1bb on another day, and peaked 1.1 to 1.4 GiB higher.
-Not measured: that pair on one commit, 64 nodes, and a sustained rate without it.
+Not measured: 64 nodes, and a sustained rate without it.
