@@ -7,16 +7,17 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kMagic = 0x455249574e415053;  // "SPANWIRE"
-constexpr uint64_t kProtocolVersion = 6;
 
 struct EncodedAddress {
   uint32_t node = 0;
   uint32_t service = 0;
 };
 
+// Every release has this layout. To those before 0.2.0, the two protocol fields are one version.
 struct EncodedHandshake {
   uint64_t magic = kMagic;
-  uint64_t protocol_version = kProtocolVersion;
+  uint32_t min_protocol_version = 0;
+  uint32_t later_protocol_count = 0;
   uint64_t cluster_id = 0;
   uint64_t boot_id = 0;
   EncodedAddress source;
@@ -50,7 +51,10 @@ Address DecodeAddress(EncodedAddress encoded) {
 }  // namespace
 
 std::string EncodeHandshake(const Handshake& handshake) {
-  EncodedHandshake encoded{.cluster_id = handshake.cluster_id,
+  const ProtocolRange& protocols = handshake.protocols;
+  EncodedHandshake encoded{.min_protocol_version = protocols.min_version,
+                           .later_protocol_count = protocols.max_version - protocols.min_version,
+                           .cluster_id = handshake.cluster_id,
                            .boot_id = handshake.boot_id,
                            .source = EncodeAddress(handshake.source),
                            .destination = EncodeAddress(handshake.destination)};
@@ -61,15 +65,15 @@ std::string EncodeHandshake(const Handshake& handshake) {
 Handshake DecodeHandshake(std::string_view bytes) {
   const auto encoded = DecodeStruct<EncodedHandshake>(bytes);
   if (encoded.magic != kMagic) throw ProtocolError("the sender is not a spantree node");
-  if (encoded.protocol_version != kProtocolVersion) {
-    throw ProtocolError(fmt::format("protocol version is {}, expected {}", encoded.protocol_version,
-                                    kProtocolVersion));
-  }
   if (encoded.checksum != ComputeHandshakeChecksum(encoded)) {
     throw ProtocolError("handshake checksum mismatch");
   }
-  return {encoded.cluster_id, encoded.boot_id, DecodeAddress(encoded.source),
-          DecodeAddress(encoded.destination)};
+  return {
+      encoded.cluster_id,
+      encoded.boot_id,
+      DecodeAddress(encoded.source),
+      DecodeAddress(encoded.destination),
+      {encoded.min_protocol_version, encoded.min_protocol_version + encoded.later_protocol_count}};
 }
 
 Frame EncodeFrame(const wire::Message& message) {

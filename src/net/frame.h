@@ -5,6 +5,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "io/protocol_version.h"
 #include "io/runtime.h"
 
 namespace spantree {
@@ -24,6 +25,7 @@ struct Handshake {
   uint64_t boot_id = 0;     // Of the source; different after every restart.
   Address source;
   Address destination;
+  ProtocolRange protocols;  // Those that the source supports.
 
   friend bool operator==(const Handshake&, const Handshake&) = default;
 };

@@ -32,6 +32,18 @@ void NodeRuntime::Stop() {
   for (const auto& [kind, service] : services_) service->DestroyService();
 }
 
+void NodeRuntime::CheckProtocols(const Handshake& handshake, bool is_to_alias) {
+  ProtocolState& protocol = *options_.protocol;
+  if (handshake.protocols.Overlaps(protocol.supported())) return;
+  // All negotiated versions share the join protocol, which reports the difference to the sender.
+  if (is_to_alias && handshake.protocols.min_version >= kFirstNegotiatedProtocol) return;
+  const TimePoint now = GetMonotonicTime();
+  protocol.RecordMismatch(
+      is_to_alias ? "another node" : fmt::format("node {}", handshake.source.node),
+      handshake.protocols, now);
+  throw ProtocolError(protocol.DescribeMismatch(now).value_or(""));
+}
+
 void NodeRuntime::HandleConnection(AcceptedConnection connection) {
   const Handshake& handshake = connection.handshake;
   // The join protocol compares the cluster names itself, and reports a difference to the sender.
@@ -39,8 +51,13 @@ void NodeRuntime::HandleConnection(AcceptedConnection connection) {
                            handshake.destination.service == ServiceKind::kGateway;
   if (!is_to_alias && options_.node >= kFirstTemporaryId) return;  // This node is still joining.
   // Two generations can use one node id, and a connection replaces the previous one of that id.
-  if (!is_to_alias &&
-      handshake.cluster_id != (options_.cluster_id ^ options_.get_generation_id())) {
+  const bool is_expected =
+      is_to_alias || handshake.cluster_id == (options_.cluster_id ^ options_.get_generation_id());
+  // The handshakes of releases before 0.2.0 have no generation id.
+  if (is_expected || handshake.cluster_id == options_.cluster_id) {
+    CheckProtocols(handshake, is_to_alias);
+  }
+  if (!is_expected) {
     throw ProtocolError(
         fmt::format("its node {} belongs to another cluster or generation", handshake.source.node));
   }

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 
+#include "io/protocol_version.h"
 #include "io/runtime.h"
 #include "net/address_book.h"
 #include "net/recent_peers.h"
@@ -16,6 +17,7 @@ namespace spantree {
 class PeerListener;
 class ServiceRuntime;
 struct AcceptedConnection;
+struct Handshake;
 
 struct NodeRuntimeOptions {
   NodeId node = 0;
@@ -32,6 +34,8 @@ struct NodeRuntimeOptions {
   TlsContext tls;                   // From LoadPeerTlsContext, or null for plaintext connections.
   // Thread-safe. Its result is compared like cluster_id.
   std::function<uint64_t()> get_generation_id = [] { return 0; };
+  // Connections from nodes without a common version are refused, and recorded in it.
+  std::shared_ptr<ProtocolState> protocol = std::make_shared<ProtocolState>();
 };
 
 using ServiceFactory = std::function<std::unique_ptr<Service>(Runtime&)>;
@@ -53,6 +57,8 @@ class NodeRuntime {
 
  private:
   void HandleConnection(AcceptedConnection connection);
+  // Throws ProtocolError.
+  void CheckProtocols(const Handshake& handshake, bool is_to_alias);
 
   NodeRuntimeOptions options_;
   std::shared_ptr<MemoryAccount> memory_account_;

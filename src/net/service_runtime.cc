@@ -77,7 +77,8 @@ void ServiceRuntime::Send(Address destination, wire::Message message) {
 }
 
 PeerChannel& ServiceRuntime::GetChannel(Address peer) {
-  Handshake handshake{options_.cluster_id, boot_id_, local_.address, peer};
+  Handshake handshake{options_.cluster_id, boot_id_, local_.address, peer,
+                      options_.protocol->supported()};
   if (peer.node >= kFirstAliasId) handshake.source.node = options_.temporary_id;
   return channels_.try_emplace(peer, reactor_, local_, *options_.peers, handshake).first->second;
 }

@@ -80,6 +80,7 @@ NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
                                      const NodeCredentials& credentials) {
   NodeRuntimeOptions runtime = options.runtime;
   runtime.tls = credentials.peer_tls;
+  runtime.protocol = std::make_shared<ProtocolState>(GetSupportedProtocols());
   runtime.temporary_id = GetTemporaryId(options.identity.node().address());
   return runtime;
 }

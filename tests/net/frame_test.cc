@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "io/struct_codec.h"
+
 namespace spantree {
 namespace {
 
@@ -19,12 +21,16 @@ std::string EncodeErrorFrame(const std::string& text) {
 }
 
 TEST(FrameTest, HandshakeRoundTripsAndDetectsEveryFlippedBit) {
-  const Handshake handshake{7, 8, {3, ServiceKind::kShard}, {4, ServiceKind::kGateway}};
+  const Handshake handshake{7, 8, {3, ServiceKind::kShard}, {4, ServiceKind::kGateway}, {6, 9}};
   const std::string bytes = EncodeHandshake(handshake);
   EXPECT_EQ(DecodeHandshake(bytes), handshake);
   for (size_t bit_index = 0; bit_index < 8 * bytes.size(); ++bit_index) {
     EXPECT_THROW(DecodeHandshake(FlipBit(bytes, bit_index)), ProtocolError) << bit_index;
   }
+}
+
+TEST(FrameTest, HandshakeWithOneProtocolVersionHasTheLayoutOfEarlierReleases) {
+  EXPECT_EQ(DecodeStruct<uint64_t>(EncodeHandshake({.protocols = {4, 4}}).substr(8, 8)), 4);
 }
 
 TEST(FrameTest, MessageRoundTripsAndDetectsEveryFlippedBit) {

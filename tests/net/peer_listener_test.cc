@@ -36,6 +36,38 @@ TEST_F(NodeRuntimeTest, RefusesANodeWhileItIsOfAnotherGeneration) {
   EXPECT_TRUE(SendUntilReceived(sender, receiver, 2, received_ids));
 }
 
+TEST_F(NodeRuntimeTest, AcceptsOnlyNodesWithACommonProtocolVersion) {
+  const auto get_options = [this](NodeId node, ProtocolRange protocols) {
+    NodeRuntimeOptions options = GetOptions(node);
+    options.protocol = std::make_shared<ProtocolState>(protocols);
+    return options;
+  };
+  const NodeRuntimeOptions options = get_options(1, {7, 8});
+  TestNode receiver(options);
+  uint64_t id = 0;
+  for (const ProtocolRange protocols : {ProtocolRange{6, 7}, {8, 9}, {6, 9}}) {
+    TestNode sender(get_options(0, protocols));
+    sender.Send({1}, ++id);
+    EXPECT_THAT(receiver.WaitForId(id), ElementsAre(id));
+  }
+  EXPECT_EQ(options.protocol->DescribeMismatch(GetMonotonicTime()), std::nullopt);
+
+  for (const ProtocolRange protocols : {ProtocolRange{4, 4}, {6, 6}, {9, 10}}) {
+    tcp::socket socket(io_context);
+    socket.connect(GetEndpoint(1));
+    const TimePoint start_time = GetMonotonicTime();
+    const std::string bytes = EncodeHandshake({kClusterId, 1, {0}, {1}, protocols});
+    boost::asio::write(socket, boost::asio::buffer(bytes + EncodeMessage(++id)));
+    WaitForClose(socket);
+    EXPECT_THAT(receiver.WaitForId(id, {}), IsEmpty());
+    EXPECT_THAT(
+        options.protocol->DescribeMismatch(start_time),
+        testing::Optional(testing::HasSubstr("node 0 supports " + FormatProtocols(protocols))));
+  }
+  EXPECT_EQ(options.protocol->DescribeMismatch(GetMonotonicTime() + std::chrono::minutes(1)),
+            std::nullopt);
+}
+
 TEST_F(NodeRuntimeTest, TlsRefusesAnotherAuthorityAndPlaintextInBothDirections) {
   TestNode node(GetTlsOptions(1));
   for (const NodeRuntimeOptions& options : {GetTlsOptions(0, "other"), GetOptions(0)}) {

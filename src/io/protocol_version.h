@@ -1,0 +1,79 @@
+// A protocol version stands for a set of peer messages and file formats. A program supports a range
+// of them, and a cluster has one active version, which never decreases.
+//
+// A node stores the active version in its data directory before it uses it, and before it handles a
+// message from a node that uses it. So neither a directory nor a service ever gets data of a
+// version that its program lacks.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "io/runtime.h"
+
+namespace spantree {
+
+// The first version with ranges. Files and messages that name no version have this one.
+inline constexpr uint32_t kFirstNegotiatedProtocol = 6;
+
+struct ProtocolRange {
+  uint32_t min_version = kFirstNegotiatedProtocol;
+  uint32_t max_version = min_version;
+
+  bool Contains(uint32_t version) const { return min_version <= version && version <= max_version; }
+  bool Overlaps(ProtocolRange other) const {
+    return Contains(other.min_version) || other.Contains(min_version);
+  }
+  friend bool operator==(const ProtocolRange&, const ProtocolRange&) = default;
+};
+
+// Those of this program.
+ProtocolRange GetSupportedProtocols();
+// "protocol version 6" or "protocol versions 6 to 7".
+std::string FormatProtocols(ProtocolRange range);
+// Returns why `subject`, which has `version`, is unusable for a program with `supported`, or else
+// nullopt.
+std::optional<std::string> DescribeUnsupportedProtocol(std::string_view subject, uint32_t version,
+                                                       ProtocolRange supported);
+// Throws that description as an InputError.
+void CheckProtocolSupport(std::string_view subject, uint32_t version,
+                          ProtocolRange supported = GetSupportedProtocols());
+
+// The protocol versions of one node. Thread-safe.
+class ProtocolState {
+ public:
+  // Blocks until the version is durable, or throws.
+  using VersionStore = std::function<void(uint32_t version)>;
+
+  explicit ProtocolState(
+      ProtocolRange supported = {}, uint32_t stored_version = kFirstNegotiatedProtocol,
+      VersionStore store_version = [](uint32_t) {})
+      : supported_(supported),
+        store_version_(std::move(store_version)),
+        active_version_(stored_version) {}
+
+  ProtocolRange supported() const { return supported_; }
+  // A message or file format of version N may be produced only if this is at least N.
+  uint32_t active_version() const { return active_version_; }
+  // The cluster has activated `version`. Blocks once per upgrade, to store it. Throws, which ends
+  // the node, if the store fails or the program does not support `version`.
+  void RaiseVersion(uint32_t version);
+
+  // A connection of `peer`, which supports `peer_range`, has been refused.
+  void RecordMismatch(std::string_view peer, ProtocolRange peer_range, TimePoint now);
+  // Describes a recent one, with the remedy.
+  std::optional<std::string> DescribeMismatch(TimePoint now) const;
+
+ private:
+  const ProtocolRange supported_;
+  const VersionStore store_version_;
+  std::mutex store_mutex_;
+  std::atomic<uint32_t> active_version_;  // Written under `store_mutex_`.
+  mutable std::mutex mismatch_mutex_;
+  std::string mismatch_;
+  TimePoint mismatch_expiry_time_ = TimePoint::min();
+};
+
+}  // namespace spantree
