@@ -18,7 +18,7 @@
 Other file systems record nothing new. An id of 0 matches any, so the files of release 5f70cec are no copies. The field precedes the others in the file, because
 the `backup` of that release removes exactly the fields that it knows from the end of the block.
 
-**What remains.** Snapshots that keep all recorded values; [history.md](../docs/history.md#restored-copies) lists them. ZFS was not tried.
+**What remains.** Snapshots that keep all recorded values; [log.md](../docs/log.md#restored-copies) lists them. ZFS was not tried.
 
 **Tests.** `test_file_system_snapshots.py`, on loop-mounted images. It also mounts btrfs, ext4 and XFS from another device, and overlayfs a second time, and expects an ordinary start.
 No test reboots a machine.

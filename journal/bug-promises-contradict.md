@@ -47,7 +47,7 @@ machines, with any number of writes after the first restore. Both start from the
 
 A clock that is behind the known versions is noticed: a restore refuses it, and a forced recovery skips 2^40. An operator who knows better passes `--base-version`.
 
-A forced recovery also [compares times](../docs/history.md#forced-recoveries), to tell commits that it was meant to drop from those that a live majority made afterwards. No message passed between
+A forced recovery also [compares times](../docs/formats.md#earlier-releases), to tell commits that it was meant to drop from those that a live majority made afterwards. No message passed between
 the two sides, so nothing but a clock can order these events. guarantees.md had omitted this use.
 
 ## The other nine

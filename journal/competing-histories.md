@@ -20,7 +20,7 @@ second loses anything, so it needs proof; the first needs only a total order tha
 | Proof of rollback: a node finds its own address among the other side's voters | Rejected by counterexample. Once the operator empties that node and it joins the original, it holds the same proof against the original. The fork's other nodes would also keep serving until that one node met the other side. |
 | The position known to be committed *before* the election, then the start time | Kept. Every node computes the same result from the two histories alone. |
 
-Two forks from one position are symmetric in everything but time, hence the wall clock. Outside [forced recoveries](../docs/history.md#forced-recoveries), no promise depends on it: with a wrong
+Two forks from one position are symmetric in everything but time, hence the wall clock. Outside [forced recoveries](../docs/formats.md#earlier-releases), no promise depends on it: with a wrong
 clock the other side stops, and keeps its files. Timelines of earlier releases have neither field and compare as before.
 
 ## What a forced recovery replaces

@@ -233,7 +233,7 @@ change that: with it, the read p99 was 33 to 48. [The journal](release-compariso
 ## Faults
 
 Five runs of `metro` had 108 faults, aimed in turn at the log leader, the coordinator and nodes of each role.
-The [history checker](../docs/history-checker.md) passed on all five, and the final trees were exact. One record first failed because
+The [history checker](../docs/testing.md#the-history-checker) passed on all five, and the final trees were exact. One record first failed because
 a fault was mislabelled; [the journal](fault-runs.md) has that, and every other run.
 
 | Nodes | Load | `--attempt-timeout-ms` | Seconds | Faults |

@@ -149,3 +149,26 @@ It gained `--large-requests`, `--bench`, link exports and four fault kinds. The 
 
 At aa56118, eight of nine runs of 60 s passed (seeds from 44,001; 3 to 16 nodes), and one was inconclusive without a violation. A script outside
 the repository also compared what-ifs of up to 40,000 updates and exports of 200,000 links with Kruskal's algorithm, under the same faults: all 178 were exact.
+
+## Promises that other tests cover
+
+A history cannot show these, or the checker does not cause their conditions.
+
+| Promise | Test |
+|---|---|
+| Failover and refusals take under half a second | `SingleFaultTest`, `RandomPartitionTest`, `LostLeaderTest`, `FailoverTest` |
+| The scrub repairs files, and a replica that stays behind is replaced | `ScrubTest`, `StuckReplicaTest` |
+| An export of several pages survives a shard's failure | `LinkExportTest` |
+| The backlog limits in updates | `FreshnessTest` |
+| `disk_full` and `memory_full` | `BackpressureTest` |
+| Limits on bytes, connections, streams, sessions and pending queries | `AdmissionTest`, `SessionEvictionTest`, `AnalysisTest` |
+| A second name with the same hash is refused; the name table is bounded | `CatalogTest`, `SiteNameTableTest` |
+| A lost forest is recomputed | `RecoveryTest` |
+| Replicas are spread over zones; an unsafe drain is refused | `MapPlannerTest` |
+| A watch of an unavailable cluster ends with an error line | `HttpServerTest` |
+| A killed `import` resumes exactly once | `test_planner_files.py`, `test_bulk_import.py` |
+| An incomplete restore serves nothing, and resumes | `test_backup.py` |
+| The commands and the Python package fail over | `test_client_commands.py`, `test_python_client.py` |
+| Replicas discard what a recovery loses | `test_recovery.py` |
+| A peer needs the cluster's certificate | `test_security.py` |
+| Metrics and alerts report faults | `test_monitoring.py` |

@@ -70,10 +70,29 @@ Exchanging two slot files, which stands for a changed slot hash, fails the test.
 
 ## Fault tests
 
-Each of the twelve faults that other systems shipped has a test that injects it (`docs/testing.md`). The
+Each fault that other systems shipped has a test that injects it; the table below lists them. The
 three tests that lose power at each file operation only claimed in a comment that their operations reach
 a checkpoint or a truncation. They do, and now assert it. The slow-disk catch-up runs at 8,000 links with a
 disk slowed in proportion, not at full size.
+
+| Fault | Tests | Directory |
+|---|---|---|
+| Truncation or a snapshot drops deduplication state | `SessionTest.DeduplicationStateSurvivesTruncationAndSnapshots` | `log` |
+| A retry outlives its session and commits twice | `SessionTest.RetryThatOutlivesItsSessionIsRefused` | `log` |
+| The applied index is saved before its data | `DurabilityTest.PowerLossAtEachForestCheckpointStep`, `PowerLossAtEachSlotCheckpointStep` | `simulator` |
+| A write is acknowledged before its fsync | `DurabilityTest.AllNodesDropUnsyncedWritesRightAfterAcknowledgement`; `FaultTest.AcknowledgedWriteSurvivesPowerLossOfAllMembers` | `simulator`; `log` |
+| A deposed leader serves a stale read | `PartitionTest.DeposedLeaderServesNoStaleRead`; `FaultTest.DeposedLeaderServesNoStaleRead` | `simulator`; `log` |
+| A failed fsync is retried and "succeeds" | `FaultTest.MemberAcknowledgesNothingAfterAFailedFsync` | `log` |
+| A torn tail blocks a restart | `SegmentStoreTest.TailTornAtAnyOffsetRecovers` | `log` |
+| Bit flips lose data | `SegmentStoreTest.BitFlipAtAnyOffsetNeverShortensTheLogSilently`, `FaultTest.BitFlipFoundWhileRunningIsRepairedFromPeers` | `log` |
+| A shortened file passes for a torn tail | `SegmentStoreTest.LastSegmentTruncatedOrZeroedAtAnyOffsetIsCorruption`, `SingleMemberFaultTest.CorruptLastBatchIsNoTornTailAfterAPowerLoss` | `log` |
+| A member comes back with an old or empty disk | `FaultTest.MemberWithAnOldDiskFormsNoOtherHistory`, `MemberWithAnEmptyDiskFormsNoOtherHistory` | `log` |
+| Files are deleted before the truncation is durable | `DurabilityTest.PowerLossAtEachLogTruncationStep`; `SegmentStoreTest.PowerLossAtEachStepOfTruncationKeepsTheRetainedEntries` | `simulator`; `log` |
+| A watch skips or repeats events | `WatchTest.MirrorStaysGaplessThroughPartitionsAndLogTruncation`, `SlowMirrorGetsExplicitErrorInsteadOfGap` | `simulator` |
+| Membership changes before the leader commits in its term | `MemberChangeTest.LeaderChangesNothingBeforeItHasCommittedInItsTerm`, `RaftSimulationTest.IsSafeWhileMemberChangesRaceWithLeaderChanges` | `log` |
+| A snapshot transfer outlasts its timeout, again and again | `RecoveryTest.EmptiedReplicaCatchesUpOnSlowDiskDuringBurst`, `SlotLoadTest.*`; `CheckpointTransferTest.CompletesOnASlowDiskWhileTheSourceReplacesItsFile` | `simulator`; `io` |
+| A follower's stale entry counts as a match | `RaftScenarioTest.StaleEntryOfAFollowerDoesNotCountAsAMatch` | `log` |
+| An entry of an earlier term commits by counting replicas (Figure 8 of the Raft paper) | `RaftScenarioTest.EntryOfAnEarlierTermIsNotCommittedByCountingReplicas` | `log` |
 
 ## Interrupted `security init`
 

@@ -19,7 +19,7 @@ In the clock and flag cases the files equal those of a case that needs the oppos
 ## Decision
 
 The operator plans a recovery from the stopped directories, and it starts a generation with a random id. Generations never merge, so
-nothing is left to decide at run time. [docs/history.md](../docs/history.md#offline-recovery) has the mechanism, and
+nothing is left to decide at run time. [docs/log.md](../docs/log.md#offline-recovery) has the mechanism, and
 `tests/model/offline_recovery.pml` the model. The alternatives below were rejected by reasoning, unless the table says otherwise.
 
 | Question | Chosen | Rejected |
@@ -66,7 +66,7 @@ directly after a crash would otherwise split the cluster.
 Its first form combined each such step with every second step of the restart and passed in 64 s. It now takes two restart steps for each, and 2 s.
 
 The Spin model has up to three nodes, two plans and two disk faults, though not all in one search, and a counterexample without each of its 12 rules.
-The simulator's incidents `forced_recovery` and `lossless_recovery` are described in [docs/testing.md](../docs/testing.md#old-disks).
+The simulator's incidents `forced_recovery` and `lossless_recovery` are in `tests/simulator/recovery_incidents.cc`.
 Two planted bugs, `replicas_survive_forced_recovery` and `reused_term_keeps_old_leader`, needed a running node that changes its history. 150 seeds no longer caught
 them. The code that the first changes remains, for superseded histories and for forced recoveries of earlier releases, so `FencedServiceTest` now catches it.
 That of the second is deleted: a client follows any leader once its former one is silent or has resigned.

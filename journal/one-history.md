@@ -5,7 +5,7 @@
 Release 0.1.0 could lose acknowledged updates with default flags. In a cluster of five, members 0 and 1 were replaced one after the
 other. Then 0 (intact), 1 (empty) and 2 (an old copy) started first. They were *all* voters of the list on their disks, so they held a
 recovery election, and every node followed them. Five other scenarios had the same cause: a disk that can be rolled back decided
-alone who the members are, or which entries are committed. [docs/history.md](../docs/history.md) has the result.
+alone who the members are, or which entries are committed. [docs/log.md](../docs/log.md#one-history) has the result.
 
 ## Who confirms a recovery
 

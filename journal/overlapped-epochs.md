@@ -11,6 +11,9 @@ An epoch's stages ran in turn. In a drain of the full graph on 12 nodes, an epoc
 omits the previous epoch's changed links from its search. So any failure falls back to an ordinary attempt, and the log and the checkpoints are unchanged.
 A property test compares each delta with that of an ordinary epoch, and the simulator fails every role at every step of an overlap.
 
+The carried links are needed. Take the tree ab = 10, bc = 5. The current epoch adds ac = 1, which evicts ab, and the next one deletes ac. The search contracts ab and bc,
+so no slot returns ab. The current epoch's changed links stay out of the search, because one may be lighter than a contracted link.
+
 ## Result: at most a tenth, and nothing on the full graph
 
 Drains of `tree-hits` on the full graph and 12 nodes, in 1,000 updates/s. `--min-overlapped-epoch-updates 1000000000` turns the overlap off.

@@ -1,4 +1,4 @@
-// The bytes of the log's files; docs/log.md has the layout.
+// The bytes of the log's files; docs/formats.md has the layout.
 #pragma once
 
 #include <optional>

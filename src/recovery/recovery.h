@@ -1,5 +1,5 @@
 // Offline recovery: continues one log of a stopped cluster as a new generation, which consists of
-// the surviving data directories. docs/history.md describes the mechanism.
+// the surviving data directories. docs/log.md describes the mechanism.
 //
 // All calls block. The caller holds the directory's lock, so no service runs on it. A refusal is an
 // InputError that names the cause and the remedy; a disk failure is an IoError.

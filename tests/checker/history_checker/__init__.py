@@ -1,1 +1,1 @@
-"""A black-box history checker for spantree clusters. See docs/history-checker.md."""
+"""A black-box history checker for spantree clusters. See docs/testing.md."""
