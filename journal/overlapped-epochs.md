@@ -7,9 +7,35 @@ An epoch's stages ran in turn. In a drain of the full graph on 12 nodes, an epoc
 
 ## Design
 
-[docs/algorithm.md](../docs/algorithm.md#overlapped-epochs) has the proof. Unlike in the prototype, a slot stores no update before its epoch has committed: it only
+The [proof](#steps-and-proof) is below. Unlike in the prototype, a slot stores no update before its epoch has committed: it only
 omits the previous epoch's changed links from its search. So any failure falls back to an ordinary attempt, and the log and the checkpoints are unchanged.
 A property test compares each delta with that of an ordinary epoch, and the simulator fails every role at every step of an overlap.
+
+### Steps and proof
+
+The terms and Lemmas 1 to 3 are those of [docs/algorithm.md](../docs/algorithm.md).
+
+Under a backlog, the slots search for the next epoch while the current one is still being planned and applied.
+That search needs the current epoch's cut rule, but neither its cycle rule nor its splice. Let the current epoch lead from T₀ to T₁.
+
+1. The current epoch's cut rule runs without its changed links. Let Z be F plus these replacements.
+2. Let K be Z without the links that the next epoch updates. Its components are the fragments of the search. D is now the links of Z that the next epoch makes more expensive.
+3. Each slot, still at G₀, returns the certificate of the links that both epochs keep, and the next epoch's changed links. Let C be the union of these certificates.
+4. Meanwhile the current epoch completes. Its *carried* links are those of its evicted links, replacements and changed links that are not in T₁, and that the next epoch keeps.
+5. The splice translates C and the carried links to the new tour. They serve as the next epoch's certificates.
+
+Let X be the links of G₁ that the next epoch keeps, which an ordinary attempt would search. Let F₁ and D₁ be that epoch's F and D.
+
+**Lemma 5 (the overlap misses no link).** MSF(F₁ ∪ X) = MSF(F₁ ∪ D₁ ∪ C ∪ the carried links).
+
+*Proof.* Every link on the right is in F₁ ∪ X, so it suffices that each link of MSF(F₁ ∪ X) is on the right. Divide X into A, the links that both epochs keep, and B, the changed links of the current epoch.
+A link of T₁ that the next epoch keeps is in F₁ or D₁. So each link of B is in F₁ or D₁, or is carried.
+
+By Lemma 3, Z is the MSF of F and the links that the current epoch keeps. On the way to K ∪ D ∪ A, links of that set only disappear or become more expensive, and those of K do neither.
+So Lemmas 2 and 3 apply with Z in place of T₀, and MSF(K ∪ D ∪ A) lies in K ∪ D ∪ C. By Lemma 1, no other link of A is in MSF(F₁ ∪ X).
+A link of K or D is in F or is a replacement, so it too is in F₁ or D₁, or is carried. The exception is the old state of a tree link that became cheaper, and its new state in B can take its place on any cycle. ∎
+
+The next epoch thus has the same delta as after an ordinary attempt. The search changes no slot, so if the current epoch ends at another version, the result is simply discarded.
 
 The carried links are needed. Take the tree ab = 10, bc = 5. The current epoch adds ac = 1, which evicts ab, and the next one deletes ac. The search contracts ab and bc,
 so no slot returns ab. The current epoch's changed links stay out of the search, because one may be lighter than a contracted link.
