@@ -349,6 +349,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-removed-disk-counts-as-image](bug-removed-disk-counts-as-image.md): A removed node's disk and one disk image can lose a write
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-renamed-checkpoints-of-continuing-history](bug-renamed-checkpoints-of-continuing-history.md): The continuing history lost all replicas of its slots
+- [bug-repeated-plan-chooses-old-log](bug-repeated-plan-chooses-old-log.md): A repeated recovery plan found no checkpoint of a slot
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts

@@ -50,19 +50,41 @@ std::vector<CheckpointsByNode> FindUsableCheckpoints(const wire::StoredLogSummar
   return slots;
 }
 
-void CheckEverySlotHasCheckpoint(const wire::DirectorySummary& source,
+// Returns a node whose checkpoint of one of `slots` follows the end of `log`.
+std::optional<NodeId> FindNodeAheadOfLog(const wire::StoredLogSummary& log,
+                                         const Survivors& survivors,
+                                         std::span<const size_t> slots) {
+  for (const auto& [node, summary] : survivors) {
+    for (const Checkpoint& checkpoint : summary->slot_checkpoints()) {
+      if (checkpoint.version() > log.last_epoch_version() &&
+          std::ranges::count(slots, checkpoint.slot()) > 0)
+        return node;
+    }
+  }
+  return std::nullopt;
+}
+
+void CheckEverySlotHasCheckpoint(const wire::DirectorySummary& source, const Survivors& survivors,
                                  std::span<const CheckpointsByNode> slots) {
   std::vector<size_t> missing_slots;
   for (size_t slot = 0; slot < slots.size(); ++slot) {
     if (slots[slot].empty()) missing_slots.push_back(slot);
   }
   if (missing_slots.empty()) return;
+  const std::optional<NodeId> later_node =
+      FindNodeAheadOfLog(source.log(), survivors, missing_slots);
+  const std::string other_remedy =
+      later_node ? fmt::format(
+                       "node {} has a later one, so choose a later log with --source-node "
+                       "if a survivor has one; otherwise ",
+                       *later_node)
+                 : "";
   throw InputError(
       fmt::format("the log of node {} continues checkpoints of versions {} to {}, but no survivor "
-                  "has an intact one for slots {}; add the directories of further shard nodes or "
+                  "has an intact one for slots {}; {}add the directories of further shard nodes or "
                   "log members, or restore a backup into a new cluster",
                   source.node().id(), source.log().min_checkpoint_version(),
-                  source.log().last_epoch_version(), fmt::join(missing_slots, ", ")));
+                  source.log().last_epoch_version(), fmt::join(missing_slots, ", "), other_remedy));
 }
 
 // Returns nullopt if one of `checkpoints` needs no comparison, or if they suffice for one.
@@ -106,7 +128,7 @@ void VerifySlotCheckpoints(const wire::DirectorySummary& source, const Survivors
   // The nodes then load every slot from the log, unless it has a verified checkpoint.
   if (!log.has_min_checkpoint_version()) return;
   const auto slots = FindUsableCheckpoints(log, survivors, plan.history());
-  CheckEverySlotHasCheckpoint(source, slots);
+  CheckEverySlotHasCheckpoint(source, survivors, slots);
   for (int slot = 0; std::cmp_less(slot, slots.size()); ++slot) {
     std::optional<UnverifiedSlot> unverified = FindUnverifiedSlot(slot, slots[slot], log);
     if (!unverified) continue;

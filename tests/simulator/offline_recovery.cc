@@ -1,5 +1,7 @@
 #include "simulator/offline_recovery.h"
 
+#include "raft/history.h"
+
 namespace spantree::sim {
 namespace {
 
@@ -30,6 +32,33 @@ wire::RecoveryPlan CreateRecoveryPlan(SimulatedCluster& cluster, const std::set<
                 plan.generation_id(), fmt::join(survivors, ","), plan.source_node(),
                 plan.kept_version());
   return plan;
+}
+
+// That is the highest log of the newest generation, unless nodes that lack its plan have formed a
+// majority and continued the former one.
+NodeId FindSourceNode(SimulatedCluster& cluster, const std::set<NodeId>& survivors) {
+  std::map<NodeId, wire::History> logs;
+  for (const NodeId node : survivors)
+    logs[node] = ReadDiskSummary(cluster.GetMachine(node).disk()).log().history();
+  const auto get_position = [&](NodeId node) { return DecodePosition(logs[node].last_position()); };
+  const auto get_rank = [&](NodeId node) {
+    return std::pair(GetLastTimeline(logs[node]).forced_count(), get_position(node));
+  };
+  // The history that the newest generation continues, and the position at which it does.
+  wire::History former_history = logs[std::ranges::max(survivors, {}, get_rank)];
+  std::optional<LogPosition> base_position;
+  while (!base_position && !former_history.timelines().empty()) {
+    const wire::Timeline& last = GetLastTimeline(former_history);
+    if (last.is_offline_recovery()) base_position = DecodePosition(last.base_position());
+    former_history.mutable_timelines()->RemoveLast();
+  }
+  const auto continues_former_generation = [&](NodeId node) {
+    return base_position && GetGenerationId(logs[node]) == GetGenerationId(former_history) &&
+           get_position(node) > *base_position;
+  };
+  return cluster.GetNodeId(std::ranges::max(survivors, {}, [&](NodeId node) {
+    return std::pair(continues_former_generation(node), get_rank(node));
+  }));
 }
 
 ApplyResult ApplyPlanToDisk(Disk& disk, const wire::RecoveryPlan& plan) {

@@ -14,6 +14,8 @@ wire::DirectorySummary ReadDiskSummary(Disk& disk);
 // is the true time.
 wire::RecoveryPlan CreateRecoveryPlan(SimulatedCluster& cluster, const std::set<NodeId>& survivors,
                                       RecoveryOptions options = {});
+// Returns the id of the survivor whose log has every acknowledged write of the `survivors`.
+NodeId FindSourceNode(SimulatedCluster& cluster, const std::set<NodeId>& survivors);
 ApplyResult ApplyPlanToDisk(Disk& disk, const wire::RecoveryPlan& plan);
 void FinishDiskRecovery(Disk& disk);
 // Cuts the power of the `survivors`, applies a new plan to them, and starts them.

@@ -127,6 +127,38 @@ TEST(OfflineRecoveryTest, ThirdPlanRepairsTwoPartlyAppliedOnes) {
   ExpectPlanToBeRefused(scenario, 0, first_plan);
 }
 
+TEST(OfflineRecoveryTest, NewPlanContinuesAMajorityThatHasRunWithoutTheFirstPlan) {
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(3));
+  config.keeps_resume_tokens = true;
+  RecoveryScenario scenario(config);
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(2));
+  scenario.world().RunFor(1s);
+  // Without a power loss, two members suffice for a restart.
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).Crash();
+  const wire::RecoveryPlan first_plan = CreateRecoveryPlan(scenario.cluster(), {0, 1, 2});
+  const NodeId applied_node = first_plan.source_node();
+  ASSERT_EQ(scenario.ApplyPlan(applied_node, first_plan), ApplyResult::kApplied);
+  const NodeList other_nodes{(applied_node + 1) % 3, (applied_node + 2) % 3};
+  scenario.StartNodes(other_nodes);
+  scenario.CommitRandomRequests(3);
+  scenario.world().RunFor(3 * config.options.checkpoint_interval);
+  scenario.StopNodes(other_nodes);
+  // The other nodes then have the only checkpoints, which are later than the first plan's log.
+  DiskImage image = scenario.CopyDisk(applied_node);
+  image.erase(ServiceKind::kShard);
+  scenario.ReplaceDisk(applied_node, image);
+
+  const auto create_plan = [&](NodeId source_node) {
+    return CreateRecoveryPlan(scenario.cluster(), {0, 1, 2}, {.source_node = source_node});
+  };
+  EXPECT_THAT(
+      [&] { create_plan(applied_node); },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("later log with --source-node")));
+  scenario.client().ExpectSessionsToEnd();
+  scenario.ApplyPlanAndStart({0, 1, 2}, create_plan(FindSourceNode(scenario.cluster(), {0, 1, 2})));
+  scenario.CheckFinalState();
+}
+
 TEST(OfflineRecoveryTest, EmptiedNodeJoinsTheSuccessorOfARunningGeneration) {
   RecoveryScenario scenario(MakeConfigWithoutCheckpoints(3));
   const NodeId gateway = scenario.AddNode(NodeRoles());

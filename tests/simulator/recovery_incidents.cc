@@ -37,15 +37,6 @@ StoredGeneration ReadStoredGeneration(Machine& machine) {
   return result;
 }
 
-// Returns the id of the node with the highest log of the newest generation.
-NodeId FindSourceNode(SimulatedCluster& cluster, const std::set<NodeId>& survivors) {
-  return cluster.GetNodeId(std::ranges::max(survivors, {}, [&](NodeId node) {
-    const wire::History history = ReadDiskSummary(cluster.GetMachine(node).disk()).log().history();
-    return std::pair(GetLastTimeline(history).forced_count(),
-                     DecodePosition(history.last_position()));
-  }));
-}
-
 }  // namespace
 
 // The survivors include only a minority of the voters. The other nodes are cut off, continue the
