@@ -19,7 +19,8 @@ case "${1:-}" in
   test)
     packages+=(
       chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
-      btrfs-progs curl e2fsprogs iproute2 postgresql procps qemu-user spin systemd xfsprogs
+      btrfs-progs curl e2fsprogs iproute2 postgresql postgresql-postgis procps qemu-user spin
+      systemd xfsprogs
       black clang-format-22 clang-tidy-22 flake8 git mypy python3-networkx python3-pytest
       python3-build python3-pandas python3-pytest-xdist python3-setuptools python3-pip python3-wheel
     )

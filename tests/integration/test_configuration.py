@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from api_client import send_request
 from cluster_processes import BINARY, run_command
+from documented_examples import run_script
 
 
 def test_file_sets_flags_unless_the_command_line_does(start_cluster, tmp_path):
@@ -23,6 +24,20 @@ def test_file_sets_flags_unless_the_command_line_does(start_cluster, tmp_path):
     lines = [json.loads(line) for line in cluster.read_logs().splitlines()]
     (line,) = [line for line in lines if line["message"].startswith("stopping")]
     assert (line["level"], line["node"], line["service"]) == ("info", 0, "gateway")
+
+
+def test_node_runs_from_a_file_with_a_relative_data_directory(tmp_path):
+    (tmp_path / "node.toml").write_text(
+        "data-dir = 'node-data'\nseeds = ['127.0.0.1']\nhttp-port = 8100\ninsecure = false\n"
+    )
+    script = """
+        spantree node --config node.toml --http-port 8200
+        spantree cluster init --endpoints 127.0.0.1:8200
+        spantree total --endpoints 127.0.0.1:8200
+    """
+    exit_status, output = run_script(script, tmp_path)
+    assert exit_status == 0, output
+    assert (tmp_path / "node-data/identity").exists()
 
 
 @pytest.mark.parametrize(

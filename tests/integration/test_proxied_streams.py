@@ -182,7 +182,7 @@ def test_export_has_a_length_if_a_proxy_serves_an_http10_client(start_cluster):
     cluster = start_cluster(1)
     put_path(cluster, 40_000)
     expected = send_request(cluster.endpoints[0], "/v1/tree/links").text.encode()
-    manual = (REPOSITORY / "docs/proxies.md").read_text()
+    manual = (REPOSITORY / "docs/operations.md").read_text()
     (nginx_value,) = re.findall(r'proxy_set_header Via "(.*)";', manual)
     for via_values, expects_length in [
         ([nginx_value.replace("$server_protocol", "HTTP/1.0")], True),

@@ -15,6 +15,7 @@ import pytest
 import spantree
 from api_client import ApiClient, send_request
 from cluster_processes import BINARY, TIMEOUT_S, wait_until
+from documented_examples import run_script
 from graph_model import (
     EXACT_CONTEXT,
     LINK_FIELDS,
@@ -431,3 +432,11 @@ def test_components_that_are_cut_off_never_look_complete(start_cluster, tmp_path
             list(stream)
         assert command.stdout.read().endswith("\nerror: the export is incomplete\n")
     assert command.returncode != 0
+
+
+def test_timing_script_asks_every_question(tmp_path):
+    script = (
+        "start_example_cluster\npython3 bench/time_subtrees.py --endpoint http://127.0.0.1:8000"
+    )
+    exit_status, output = run_script(script, tmp_path)
+    assert exit_status == 0 and "components, Python" in output, output
