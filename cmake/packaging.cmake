@@ -1,10 +1,10 @@
-# `cmake --install` and the Debian package; see docs/installation.md.
+# `cmake --install` and the Debian package; see docs/operations.md.
 install(TARGETS spantree)
 install(FILES packaging/spantree.service DESTINATION lib/systemd/system)
 install(FILES packaging/spantree.sysusers DESTINATION lib/sysusers.d RENAME spantree.conf)
 install(FILES packaging/spantree.toml packaging/alerts.yml DESTINATION share/spantree)
-install(FILES README.md DESTINATION share/doc/spantree)
-install(DIRECTORY docs DESTINATION share/doc/spantree)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/spantree)
+install(DIRECTORY docs journal DESTINATION share/doc/spantree)
 # Only the package has this file, since dpkg keeps an operator's edits and `cmake --install` cannot.
 install(FILES packaging/spantree.toml DESTINATION /etc/spantree
         COMPONENT configuration EXCLUDE_FROM_ALL)

@@ -6,6 +6,7 @@ import re
 import pytest
 from cluster_processes import REPOSITORY, run_command
 from documented_examples import build_script, run_script
+from markdown_links import find_broken_links, list_links
 
 PAGE_PATHS = [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]
 JOURNAL_PATHS = sorted(REPOSITORY.glob("journal/*.md"))
@@ -86,31 +87,9 @@ def test_inline_commands_and_their_flags_exist(name):
                 command.append(word)
 
 
-def read_prose(path):
-    return re.sub(r"^ *```.*?^ *```$", "", path.read_text(), flags=re.M | re.S)
-
-
-def list_anchors(path):
-    headings = re.findall(r"^#+ (.*)", read_prose(path), re.M)
-    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
-
-
-def list_links(path):
-    """Returns the target path and the anchor of each relative link."""
-    links = re.findall(r"\]\(([^):#\s]*)#?([\w-]*)\)", read_prose(path))
-    return [((path.parent / (name or path.name)).resolve(), anchor) for name, anchor in links]
-
-
-def find_broken_links(path):
-    return [
-        f"{path.name}: {target.name}#{anchor}"
-        for target, anchor in list_links(path)
-        if not target.exists() or (anchor and anchor not in list_anchors(target))
-    ]
-
-
 def test_links_and_anchors_exist():
-    assert [link for path in PAGE_PATHS + JOURNAL_PATHS for link in find_broken_links(path)] == []
+    paths = [*PAGE_PATHS, *JOURNAL_PATHS, REPOSITORY / "CHANGELOG.md"]
+    assert [link for path in paths for link in find_broken_links(path)] == []
 
 
 def test_broken_link_is_detected(tmp_path):

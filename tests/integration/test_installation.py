@@ -3,10 +3,12 @@
 import platform
 import re
 import subprocess
+import tomllib
 
 import pytest
 from cluster_processes import BINARY, REPOSITORY, find_free_ports
 from documented_examples import run_script
+from markdown_links import find_broken_links
 
 
 def get_output(*command):
@@ -74,6 +76,21 @@ def test_package_creates_its_user_and_keeps_edits_and_data(root, package_path):
     assert config_path.read_text() == "zone = 'east'"
     run_dpkg(root, "--purge", "spantree")
     assert (root / "var/lib/spantree/log").exists() and not config_path.exists()
+
+
+def test_packaged_documentation_has_no_broken_link(root):
+    paths = list((root / "usr/share/doc/spantree").rglob("*.md"))
+    assert {"README.md", "CHANGELOG.md", "tutorial.md"} <= {path.name for path in paths}
+    assert [link for path in paths for link in find_broken_links(path)] == []
+
+
+def test_program_and_packages_have_the_latest_version_of_the_changelog(root, package_path):
+    changelog = (root / "usr/share/doc/spantree/CHANGELOG.md").read_text()
+    expected = re.search(r"^## (.*)", changelog, re.MULTILINE)[1]
+    assert get_output(root / "usr/bin/spantree", "--version").strip() == expected
+    assert get_output("dpkg-deb", "--field", package_path, "Version").strip() == expected
+    for path in ("pyproject.toml", "clients/python/pyproject.toml"):
+        assert tomllib.loads((REPOSITORY / path).read_text())["project"]["version"] == expected
 
 
 def test_unit_is_valid_and_hardened(root):
