@@ -180,7 +180,7 @@ CLI::App& AddFoundingFlags(CLI::App& command, wire::ClusterSettings& settings) {
         ->check(CLI::Range(1U, max_value));
   };
   add_setting("--log-members", &wire::ClusterSettings::set_log_member_count, 9,
-              "Replicas of the log; by default 3, or 5 from 7 nodes on");
+              "Replicas of the log; by default one per node up to 5, and 7 from 7 nodes on");
   add_setting("--slots", &wire::ClusterSettings::set_slot_count, kMaxNodeCount,
               "Partitions of the links; one per shard node by default");
   add_setting("--cells", &wire::ClusterSettings::set_cell_count, 256,
