@@ -62,4 +62,4 @@ the two sides, so nothing but a clock can order these events. guarantees.md had 
 | The only 5xx are 503 and 504 | 500 is reserved for defects, and fails the history checker. |
 | A million links are a bulk run | python.md has the code's second condition. It affects only the speed. |
 | The memory alert precedes the refusal | [Fixed](bug-memory-alert-follows-refusal.md). |
-| `plan` covers the measured peaks | The peak of 332 bytes per site includes the fixed memory, and fits into the machine that `plan` asks for ([resizing.md](../docs/resizing.md)). |
+| `plan` covers the measured peaks | The peak of 332 bytes per site includes the fixed memory, and fits into the machine that `plan` asks for ([operations.md](../docs/operations.md#resizing)). |

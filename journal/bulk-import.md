@@ -2,7 +2,7 @@
 
 Importing the stand-in (51M links, 5M sites) by ordinary epochs took 201-252 s on 64 one-core
 machines, against a target of 60 s. The time went into 26M tree changes, which the coordinator plans
-and every replica applies. [docs/import.md](../docs/import.md) describes the result.
+and every replica applies. [docs/updates.md](../docs/updates.md#bulk-import) describes the result.
 
 ## Options
 

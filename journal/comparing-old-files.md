@@ -12,7 +12,7 @@ that disagree, although no file shows which is right.
 
 The earlier entries argued that no rule is right in both of two clusters with equal files. That is true, but refusing to answer is right in both.
 
-**Decision.** Any difference stops the start and asks the operator ([upgrade-conflicts.md](../docs/upgrade-conflicts.md)). The operator chooses by
+**Decision.** Any difference stops the start and asks the operator ([upgrading.md](../docs/upgrading.md#conflicts)). The operator chooses by
 renaming directories, so there is no new command, flag or stored state.
 
 - `CheckpointComparison` needs all replicas instead of a majority. Its error travels in the replica's report to the leader, and from there into

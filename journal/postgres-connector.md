@@ -65,7 +65,7 @@ A second executable would have to be installed, found and given the same flags. 
 
 ## Measurements
 
-[postgres.md](../docs/postgres.md#performance) has the rates. The machine was shared, and the decoder's own rate varied by up to 70% between runs.
+[performance.md](../docs/performance.md) has the rates. The machine was shared, and the decoder's own rate varied by up to 70% between runs.
 
 The first run gave 65,000 UUID reprices/s against the decoder's 150,000, with 1 million links. The benchmark was wrong: the connector's slot still
 had to read the log of the preceding copy, and the decoder's new slot did not. With equal starting points the rates were 164,000 and 134,000.

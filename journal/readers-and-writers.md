@@ -30,7 +30,7 @@ The reported 429 for writes did not occur with these bodies of 850 KB; `Admissio
 
 ## Proxies
 
-Debian 12's nginx and HAProxy were run with Chromium, by the examples of `docs/proxies.md` and with a bare `proxy_pass`.
+Debian 12's nginx and HAProxy were run with Chromium, by the examples of `docs/operations.md` and with a bare `proxy_pass`.
 
 - Trusting `Sec-Fetch-Site: same-origin` fixed the console only on `localhost`. Browsers omit that header over plain HTTP,
   and module scripts are requested with an `Origin`. Public paths now skip the check, and the console's calls carry

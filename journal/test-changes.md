@@ -266,7 +266,7 @@ The reviewer made two changes of its own, which need another's review:
 | Change | Verdict |
 |---|---|
 | The checker finds a slot's replicas by `shard/slot-*.checkpoint` | Model-reviewed, independently of its writing: the pattern is that of `docs/formats.md`. It keeps the schedule within the fault model, and changes no assertion |
-| The checker gives a removed node running members as seeds | Reviewed likewise: `docs/resizing.md` requires this of every new node |
+| The checker gives a removed node running members as seeds | Reviewed likewise: `docs/operations.md` requires this of every new node |
 | `SizingTest` expects 10 nodes of 4 GiB for 50M links, instead of 8 | The peak per link replica rose from 79 to 100 bytes, so 8 nodes have no room for a failed node's slots. A new assertion compares the plan with the measured peak |
 | `VoterThatReachesTheForestOutranksThoseThatReachMoreNodes` becomes `OneVoterThatReachesTheForestSuffices` | It asserted the leadership transfer of the deleted `ConnectivityMonitor`. The partition is the same; it now asserts that the leader stays, and that a later write and read take under 100 ms |
 

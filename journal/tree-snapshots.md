@@ -56,7 +56,7 @@ p99.9 about 10 ms higher at 1M sites and 15 to 55 ms at 5M. The likely cause is 
 | A replica looks up each link of one view in the other | Built, for two trees of the cluster. Only the differences travel. |
 | The command partitions both sides by link id in temporary files | Built, for a file on either side |
 
-At 40M sites with 2.1M changed links, the first takes 7 s and the second 14 s ([all times](../docs/snapshots.md#times)). Python took 22 s, of which about 15 s were its own.
+At 40M sites with 2.1M changed links, the first takes 7 s and the second 14 s ([all times](../docs/performance.md)). Python took 22 s, of which about 15 s were its own.
 Decoding line by line, so that the JSON objects are freed at once, cut its own part to about 6.5 s for 2.0M links.
 
 ## Open: a false expiry

@@ -1,4 +1,4 @@
-// Backup and restore of a running cluster (docs/backup.md). Both block, and throw
+// Backup and restore of a running cluster (docs/recovery.md). Both block, and throw
 // std::runtime_error.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The files of a backup directory (docs/backup.md). The manifest is written last, and its checksum
+// The files of a backup directory (docs/formats.md). The manifest is written last, and its checksum
 // covers every byte of every file. All functions block and throw IoError.
 #pragma once
 

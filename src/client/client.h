@@ -27,7 +27,7 @@ namespace spantree {
 // What a write carries besides its updates.
 struct WriteOptions {
   std::string_view site_names;  // As in SiteNameTable::lines(). Stored only if the updates are.
-  // kEnd for the last request of a bulk run (docs/import.md), and kContinuation for the others.
+  // kEnd for the last request of a bulk run (docs/updates.md), and kContinuation for the others.
   BulkRole bulk_role = BulkRole::kNone;
   std::optional<uint64_t> job_checksum;
   bool checks_site_names = false;  // Refuses suspect names among `site_names`.
@@ -46,7 +46,7 @@ class Client {
   // with OUTCOME_UNKNOWN if it may have been applied. The next call ends the session and opens a
   // new one, so a failed write never applies after a later one.
   void Write(std::span<const Update> updates, Callback<VersionRange> callback);
-  // Like Write, but puts may join a bulk run (docs/import.md). They are durable on success, and
+  // Like Write, but puts may join a bulk run (docs/updates.md). They are durable on success, and
   // visible only after the run has ended.
   void WriteInBulk(std::span<const Update> updates, const WriteOptions& options,
                    Callback<VersionRange> callback);
@@ -54,7 +54,7 @@ class Client {
   // later writes fail with SESSION_EXPIRED. No write may be pending.
   void UseOnlySession(SessionId session);
 
-  // Fences the previous writer of the source `name` (docs/sources.md), which it creates if absent,
+  // Fences the previous writer of the source `name` (docs/updates.md), which it creates if absent,
   // and calls UseOnlySession with the source's new session. No write may be pending or start
   // until `callback` runs. This and DeleteSource throw InputError for an invalid name.
   void OpenSource(std::string name, Callback<SourceState> callback);
@@ -93,7 +93,7 @@ class Client {
                         std::function<void(std::span<const SiteComponent>)> on_rows,
                         Callback<Version> callback);
 
-  // Snapshots of the tree (docs/snapshots.md), which ReadOptions::at_version and
+  // Snapshots of the tree (docs/queries.md), which ReadOptions::at_version and
   // ClientOptions::at_version select. Without `snapshot_id`, a renewal applies to all snapshots at
   // `version`, and a release fails with CONFLICT if there are several.
   void CreateSnapshot(std::chrono::seconds ttl, Callback<SnapshotInfo> callback);

@@ -1,4 +1,4 @@
-// A source is a named feed of updates, whose writer stores its offset with them (docs/sources.md).
+// A source is a named feed of updates, whose writer stores its offset with them (docs/updates.md).
 #pragma once
 
 #include <optional>

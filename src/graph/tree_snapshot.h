@@ -1,5 +1,5 @@
 // The snapshots of the tree that clients create, and the difference of two trees
-// (docs/snapshots.md).
+// (docs/queries.md).
 #pragma once
 
 #include <chrono>

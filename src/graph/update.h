@@ -38,7 +38,7 @@ struct Update {
   friend bool operator==(const Update&, const Update&) = default;
 };
 
-// The part of a request in a bulk run (docs/import.md), which holds only puts. A client asks for
+// The part of a request in a bulk run (docs/updates.md), which holds only puts. A client asks for
 // kContinuation or kEnd, and the log decides.
 enum class BulkRole : uint16_t { kNone, kStart, kContinuation, kEnd };
 

@@ -1,4 +1,4 @@
-// GET /v1/tree/diff (docs/snapshots.md).
+// GET /v1/tree/diff (docs/queries.md).
 #include "format/json_responses.h"
 #include "http/handlers.h"
 #include "http/site_names.h"

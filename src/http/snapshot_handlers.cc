@@ -1,4 +1,4 @@
-// The routes under /v1/snapshots (docs/snapshots.md).
+// The routes under /v1/snapshots (docs/queries.md).
 #include <boost/json/serialize.hpp>
 
 #include "format/fields.h"

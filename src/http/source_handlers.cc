@@ -1,4 +1,4 @@
-// The routes under /v1/sources (docs/sources.md).
+// The routes under /v1/sources (docs/updates.md).
 #include <boost/json/serialize.hpp>
 
 #include "format/json_sources.h"

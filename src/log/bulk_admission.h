@@ -1,4 +1,4 @@
-// Decides, during one term of leadership, which writes form a bulk run (docs/import.md).
+// Decides, during one term of leadership, which writes form a bulk run (docs/updates.md).
 //
 // A run is open while it is at the end of the log and no epoch covers any part of it. Its epoch
 // rebuilds the forest and relabels every slot, and other writes wait for that. So a run starts only

@@ -159,7 +159,7 @@ std::string LogComparison::DescribeConflict() const {
   return fmt::format(
       "logs of an earlier release differ: {} has other entries than {}.{} Choose the log to keep. "
       "Stop each member that has another, rename its data directory, and start it with an empty "
-      "one; see docs/upgrade-conflicts.md",
+      "one; see docs/upgrading.md",
       own_name, authority_.DescribeNodes(nodes), evidence);
 }
 

@@ -1,4 +1,4 @@
-// The start of a restore (docs/backup.md). Its updates are ordinary writes of one session.
+// The start of a restore (docs/recovery.md). Its updates are ordinary writes of one session.
 #include "log/lost_versions.h"
 #include "log/messages.h"
 #include "log/sequencer.h"

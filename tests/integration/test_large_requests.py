@@ -1,4 +1,4 @@
-"""Writes and what-ifs of up to 1,000,000 updates (docs/large-requests.md)."""
+"""Writes and what-ifs of up to 1,000,000 updates (docs/updates.md)."""
 
 import gzip
 import itertools

@@ -1,4 +1,4 @@
-"""Snapshots of the tree, and their differences (docs/snapshots.md)."""
+"""Snapshots of the tree, and their differences (docs/queries.md)."""
 
 import http.client
 import io

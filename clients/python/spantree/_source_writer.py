@@ -1,4 +1,4 @@
-"""Writes that store the offset of their feed (docs/sources.md)."""
+"""Writes that store the offset of their feed (docs/updates.md)."""
 
 import threading
 from collections.abc import Callable, Iterable

@@ -1,4 +1,5 @@
-// Takes the bulk runs (docs/import.md) out of the records that a forest replica reads from the log.
+// Takes the bulk runs (docs/updates.md) out of the records that a forest replica reads from the
+// log.
 //
 // A run's updates never enter the replica's history, so its cell and coordinator have nothing to
 // do. Replicas may disagree on where a run ends. The committed delta decides, and a replica that

@@ -1,4 +1,4 @@
-// The timeouts of the queries that need the slots (docs/analysis.md), which gateways also know.
+// The timeouts of the queries that need the slots (docs/limits.md), which gateways also know.
 #pragma once
 
 #include "rpc/timeouts.h"

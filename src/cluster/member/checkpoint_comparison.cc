@@ -110,9 +110,8 @@ void CheckpointComparison::CompareNextPeer() {
     if (!obstacle) return RewriteFile();
     return Finish(Error{
         wire::NOT_FOUND,
-        fmt::format(
-            "slot {} has checkpoints of an earlier release, and {}; see docs/upgrade-conflicts.md",
-            slot_.index(), *obstacle)});
+        fmt::format("slot {} has checkpoints of an earlier release, and {}; see docs/upgrading.md",
+                    slot_.index(), *obstacle)});
   }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(), std::vector{remaining_peers_.back()}, name_,

@@ -1,7 +1,7 @@
-// A query that needs the slots (docs/analysis.md). It alternates between steps on a forest replica,
-// the origin, and tasks that run a function on snapshots of the slots. The origin's view and all
-// snapshots are at one committed epoch. Steps and functions run on lanes of the query service,
-// unless they are small.
+// A query that needs the slots (docs/architecture.md). It alternates between steps on a forest
+// replica, the origin, and tasks that run a function on snapshots of the slots. The origin's view
+// and all snapshots are at one committed epoch. Steps and functions run on lanes of the query
+// service, unless they are small.
 #pragma once
 
 #include <map>
