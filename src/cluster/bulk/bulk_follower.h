@@ -1,4 +1,4 @@
-// Takes the bulk runs (docs/updates.md) out of the records that a forest replica reads from the
+// Takes the bulk runs (docs/algorithm.md) out of the records that a forest replica reads from the
 // log.
 //
 // A run's updates never enter the replica's history, so its cell and coordinator have nothing to
