@@ -9,7 +9,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [epoch-protocol](epoch-protocol.md): The messages between coordinator, cells and shards
 - [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
 - [speculative-epochs](speculative-epochs.md): The protocol as a state machine, adaptive hedges, and why epochs do not start on uncommitted deltas
-- [overlapped-epochs](overlapped-epochs.md): Searching for the next epoch during the plan and apply, and why it has not raised the rate
+- [overlapped-epochs](overlapped-epochs.md): Searching for the next epoch during the plan and apply, and why it was removed
 - [large-requests](large-requests.md): Requests of 1,000,000 updates
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [epoch-roofline](epoch-roofline.md): The roofline of an epoch

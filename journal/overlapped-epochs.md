@@ -1,5 +1,7 @@
 # Overlapped epochs
 
+**Result: removed.** Commits 96b02cf3, ec5f01f3, 917b487a, 538bd906, 6b1dd874 and d66df2f8 have the code and its tests, and 7f65c330 a benchmark of its steps.
+
 ## Problem
 
 An epoch's stages ran in turn. In a drain of the full graph on 12 nodes, an epoch of 420,000 tree hits took 1,110 ms: 540 in the coordinator's cut, plan and apply,
@@ -42,7 +44,7 @@ so no slot returns ab. The current epoch's changed links stay out of the search,
 
 ## Result: at most a tenth, and nothing on the full graph
 
-Drains of `tree-hits` on the full graph and 12 nodes, in 1,000 updates/s. `--min-overlapped-epoch-updates 1000000000` turns the overlap off.
+Drains of `tree-hits` on the full graph and 12 nodes, in 1,000 updates/s. `--min-overlapped-epoch-updates 1000000000` turned the overlap off.
 
 | Commit | Without | With | Conditions |
 |---|---|---|---|
@@ -61,6 +63,28 @@ and 661 to 670 against 682 to 695 on three. `region-reprice` with 3M sites was 1
 The overlap hides what it should, but its epochs had 320,000 updates instead of 436,000, and the last row is 1.6 µs per update instead of 0.9. The likely causes: the coordinator finds cuts twice, and classifies the
 changed links that the cells classified before. The peaks were also higher with it: 186 and 214 bytes per site against 180 and 195, and 101 per link against 93 and 99.
 
-It is on by default, but has not earned that. It pays only if the coordinator's stages become faster, or move back to the cells. Otherwise it should be removed.
 Three nodes on an idle machine drained 564,000 to 593,000/s with it, against 551,000 to 604,000 at 048f1bb on another day, and peaked 1.1 to 1.4 GiB higher.
 Not measured: 64 nodes, and a sustained rate without it.
+
+## Decision
+
+The guess was that the second search for cuts and the classification explain the coordinator's 1.6 µs. The benchmark of the steps refutes it.
+It ran once, with 8M sites, epochs of 200,000 tree hits and 8 threads, at a high priority on a machine with a load average of 110.
+
+| Step | Wall ms | CPU ms | An ordinary epoch has it |
+|---|---|---|---|
+| Cuts | 17 | 71 | Yes |
+| Path index | 17 | 100 | Yes, hidden by the search |
+| Plan | 50 | 190 | Yes |
+| Apply | 34 | 172 | Yes |
+| Classification | 7 | 31 | A third, as one of three cells |
+| Merge of the certificates | 13 | 32 | In part |
+| The next epoch's updates and their cuts | 15 | 81 | No |
+| Replacements | 11 | 35 | No |
+| The next fragments | 17 | 65 | No |
+| Carried links | 10 | 46 | No |
+
+The two suspects take at most 20 of the 191 ms. The three last steps are the proof's own, and cannot be omitted. The overlap also leaves no idle time
+for the path index and the base rebuild, which an ordinary epoch runs during the search. So the coordinator's 8 cores limit the rate: without the two suspects, the
+second pair of drains would have gained about 8%. That was calculated and not built. It does not pay for 1,300 lines, the higher peaks and the slower `region-reprice`,
+and each gain in the slots' search would reduce it further.

@@ -87,8 +87,6 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
   AddCountFlag(group, "--max-epoch-updates", cluster.max_epoch_updates,
                "An epoch takes whole requests until it has this many updates, or up to 4 times "
                "as many in a large graph");
-  AddCountFlag(group, "--min-overlapped-epoch-updates", cluster.min_overlapped_epoch_updates,
-               "The search for an epoch of this many updates overlaps the previous epoch");
   AddCountFlag(group, "--shards-per-cell", cluster.shards_per_cell,
                "Forest replicas beyond one per this many shard nodes, and 3, only serve reads");
   AddCountFlag(group, "--cuts-per-merge-member", cluster.cuts_per_merge_member,

@@ -3,7 +3,6 @@
 namespace spantree {
 
 void NetUpdates::AddUpdates(std::span<const Update> updates) {
-  if (updates_.empty()) updates_.reserve(updates.size());
   for (const Update& update : updates) {
     Update& net_update = updates_.try_emplace(update.link.id, update).first->second;
     if (update.operation == Operation::kReprice) {

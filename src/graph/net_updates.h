@@ -14,13 +14,6 @@ class NetUpdates {
  public:
   void AddUpdates(std::span<const Update> updates);
 
-  // The state of `link` after the updates. Thread-safe.
-  std::optional<Link> GetUpdatedLink(const Link& link) const {
-    std::optional<Link> updated = link;
-    const auto entry = updates_.find(link.id);
-    if (entry != updates_.end()) ApplyUpdate(entry->second, updated);
-    return updated;
-  }
   // Reprices `links`, and erases those that are deleted or put.
   void FilterLinks(std::vector<Link>& links) const;
   // The links that are put, in their final state.

@@ -61,7 +61,6 @@ enum class Lane : uint8_t {
   kSubtree,        // The sums of subtrees, at the same lower priority.
   kIndex,          // The last epoch's path index or the log's snapshot, at the service's priority.
   kEpoch,          // The stages of an epoch, at the priority of the service.
-  kOverlap,        // The stages of the next epoch during that one, at the same priority.
   kRouting,        // Encoding for the shards or the log, at the priority of the service.
   kLabel,          // The labels of loading slots, at the priority of the service.
 };
@@ -76,7 +75,6 @@ enum class Computation : uint8_t {
   kClassify,     // The classification of one update's link.
   kMerge,        // One cut link's share in a merge of certificates.
   kPlan,         // One update's share in the planning of a delta.
-  kOverlap,      // One update's share in a step that only overlapped epochs have.
   kSessionCopy,  // The decoding and encoding of one session for a snapshot of the log.
   kSlotSort,     // The sorting of one slot's links by its loader.
 };

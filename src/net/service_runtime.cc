@@ -46,7 +46,6 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "subtree", /*is_background=*/true),
              CreateLane(kind, "index"),
              CreateLane(kind, "epoch"),
-             CreateLane(kind, "overlap"),
              CreateLane(kind, "routing"),
              CreateLane(kind, "label")},
       local_{{options.node, kind}, options.tls, options.get_generation_id} {

@@ -172,10 +172,9 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
-                               SearchMode mode, const ChangedLinksSink& sink,
-                               size_t preceding_count) {
+                               SearchMode mode, const ChangedLinksSink& sink) {
   policy_.RecordSearch();
-  const NetChanges attempt(tiers_, updates, preceding_count);
+  const NetChanges attempt(tiers_, updates);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {
     if ((change.change == Change::kCheaper || change.change == Change::kNewSites) &&

@@ -72,12 +72,10 @@ class LinkStore {
                                      std::span<const TourPosition> labels);
 
   // Evaluates an attempt: the net effect of `updates` on this store, over `fragments`. A
-  // non-null `sink` takes the changed links before the search, instead of the result. In an
-  // overlapped attempt the first `preceding_count` updates are those of the epoch before. The links
-  // that they create, move or cheapen are not searched, and only the others yield changed links.
+  // non-null `sink` takes the changed links before the search, instead of the result.
   SearchResult Search(std::span<const Update> updates, const Fragments& fragments,
                       SearchMode mode = SearchMode::kAutomatic,
-                      const ChangedLinksSink& sink = nullptr, size_t preceding_count = 0);
+                      const ChangedLinksSink& sink = nullptr);
 
   // Returns the links of a certificate of this store with their current labels.
   std::vector<LabelledLink> LabelCertificate(std::span<const CrossingLink> certificate) const;

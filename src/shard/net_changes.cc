@@ -3,23 +3,8 @@
 #include "graph/parallel_for.h"
 
 namespace spantree {
-namespace {
 
-bool IsSearched(Change change) { return change == Change::kNone || change == Change::kDearer; }
-
-Change ClassifyTwoChanges(const std::optional<Link>& stored, const std::optional<Link>& before,
-                          const std::optional<Link>& after) {
-  const Change change = ClassifyChange(before, after);
-  if (!IsSearched(change)) return change;
-  return IsSearched(ClassifyChange(stored, before)) ? ClassifyChange(stored, after)
-                                                    : Change::kRemoved;
-}
-
-}  // namespace
-
-NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> updates,
-                       size_t preceding_count) {
-  size_t preceding_link_count = 0;  // The links that the preceding updates name are first.
+NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> updates) {
   std::vector<LinkId> ids;
   std::vector<uint32_t> change_index_by_update;
   ids.reserve(updates.size());
@@ -29,7 +14,6 @@ NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> upda
     const auto [entry, is_new] = change_indexes_.try_emplace(update.link.id, ids.size());
     if (is_new) ids.push_back(update.link.id);
     change_index_by_update.push_back(entry->second);
-    if (change_index_by_update.size() == preceding_count) preceding_link_count = ids.size();
   }
 
   changes_.resize(ids.size());
@@ -43,7 +27,6 @@ NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> upda
     }
   });
 
-  std::vector<std::optional<Link>> preceding_states(preceding_link_count);
   for (size_t index = 0; index < updates.size(); ++index) {
     NetChange& change = changes_[change_index_by_update[index]];
     if (!change.after && updates[index].operation != Operation::kPut) {
@@ -51,18 +34,14 @@ NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> upda
     }
     ApplyUpdate(updates[index], change.after);
     if (updates[index].operation == Operation::kPut) change.last_put_index = put_count_++;
-    if (index < preceding_count) preceding_states[change_index_by_update[index]] = change.after;
   }
   RunRangesInParallel(changes_.size(), kChangesPerTask, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      NetChange& change = changes_[index];
+    for (NetChange& change : std::span(changes_).subspan(begin, end - begin)) {
       std::optional<Link> before;
       if (change.tier_index != NetChange::kAbsent) {
         before = tiers[change.tier_index].segment().links()[change.link_index];
       }
-      change.change = index < preceding_link_count
-                          ? ClassifyTwoChanges(before, preceding_states[index], change.after)
-                          : ClassifyChange(before, change.after);
+      change.change = ClassifyChange(before, change.after);
     }
   });
 }

@@ -24,11 +24,7 @@ struct NetChange {
 // Reduces a batch of updates to one NetChange per link id, without changing the tiers.
 class NetChanges {
  public:
-  // The first `preceding_count` updates belong to an earlier epoch, which is not stored yet. A
-  // change is then that of the other updates, or kRemoved if it is kNone or kDearer and the earlier
-  // epoch has created, moved or cheapened the link. kNone is always relative to the stored link.
-  NetChanges(std::span<const Tier> tiers, std::span<const Update> updates,
-             size_t preceding_count = 0);
+  NetChanges(std::span<const Tier> tiers, std::span<const Update> updates);
 
   // In the order of each link's first update.
   std::span<const NetChange> changes() const { return changes_; }

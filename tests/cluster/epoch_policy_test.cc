@@ -60,9 +60,10 @@ TEST(ShardFeedTest, LaggingReplicaReloadsIfItsSplicesExceed64Mebibytes) {
     replica.set_label_epoch(kEpochCount - epoch_lag);
     replica.set_version(replica.label_epoch());
     replica.set_tour_hash(state.view->GetTourHash());
-    const WorkOrder order = ShardFeed(state, /*max_epoch_updates=*/1000)
-                                .MakeOrder(request, state.view, nullptr,
-                                           [](const auto&) { return ShardFeed::Task::kAdvance; });
+    const WorkOrder order =
+        ShardFeed(state, /*max_epoch_updates=*/1000).MakeOrder(request, nullptr, [](const auto&) {
+          return ShardFeed::Task::kAdvance;
+        });
     EXPECT_EQ(order.reply.slots(0).must_reload(), must_reload) << "epoch_lag=" << epoch_lag;
   }
 }

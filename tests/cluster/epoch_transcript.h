@@ -133,7 +133,6 @@ class EpochTranscript {
     const AppliedDelta applied =
         forest_->ApplyDelta(pending.delta->payload, pending.delta->version);
     pending.view = forest_->GetView();
-    pending.splice = std::make_shared<const Splice>(applied.splice);
     pending.encoded = EncodeEpoch(&applied.splice, applied.change);
     return ReportProgress();
   }

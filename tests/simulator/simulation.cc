@@ -73,8 +73,7 @@ void DrawHardware(SimulatedCluster& cluster) {
     const auto delay = random.DrawElement<Duration>({Duration(100), 1ms, 10ms});
     cluster.GetMachine(node).SetMaxBackgroundDelay(delay);
     using enum Computation;
-    for (const Computation stage :
-         {kCut, kRouting, kClassify, kMerge, kPlan, kOverlap, kTreeChange}) {
+    for (const Computation stage : {kCut, kRouting, kClassify, kMerge, kPlan, kTreeChange}) {
       cluster.GetMachine(node).SetComputationCost(stage, delay / 200);
     }
   }
@@ -144,7 +143,6 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
     config.nodes = ChooseRoles(random.DrawElement({1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8, 15}));
     config.has_fixed_roles = false;
   }
-  if (seed % 7 < 4) config.options.min_overlapped_epoch_updates = seed % 7 < 3 ? 1 : 10;
   // Some small clusters behave like large ones, and some relay only their reports.
   if (seed % 5 == 0) config.options.max_direct_node_count = 0;
   if (seed % 10 == 1) config.options.max_direct_node_count = config.nodes.size();

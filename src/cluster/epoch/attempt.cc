@@ -14,15 +14,12 @@ wire::AttemptId MakeAttemptId(const ForestView& base, Version version) {
 }
 
 bool HasBase(const wire::AttemptId& id, const ForestView& view) {
-  return Epoch(id.base_epoch()) == view.GetEpoch() &&
-         Version(id.base_version()) == view.GetVersion() && id.tour_hash() == view.GetTourHash();
+  return IsSameAttempt(id, MakeAttemptId(view, Version(id.version())));
 }
 
 bool IsSameAttempt(const wire::AttemptId& left, const wire::AttemptId& right) {
   return left.base_epoch() == right.base_epoch() && left.base_version() == right.base_version() &&
-         left.tour_hash() == right.tour_hash() && left.version() == right.version() &&
-         left.has_start_version() == right.has_start_version() &&
-         left.start_version() == right.start_version();
+         left.tour_hash() == right.tour_hash() && left.version() == right.version();
 }
 
 Attempt::Attempt(std::shared_ptr<const ForestView> base_view, Version version,
@@ -32,13 +29,5 @@ Attempt::Attempt(std::shared_ptr<const ForestView> base_view, Version version,
       update_count(updates.size()),
       cuts(FindCuts(*base, updates)),
       encoded_fragments(std::make_shared<SharedPayload>(EncodeFragments(cuts.fragments))) {}
-
-Attempt::Attempt(std::shared_ptr<const ForestView> base_view, wire::AttemptId overlapped_id,
-                 uint64_t epoch_update_count, std::string fragments)
-    : base(std::move(base_view)),
-      id(std::move(overlapped_id)),
-      update_count(epoch_update_count),
-      cuts{DecodeFragments(fragments)},
-      encoded_fragments(std::make_shared<SharedPayload>(std::move(fragments))) {}
 
 }  // namespace spantree

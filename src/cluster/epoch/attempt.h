@@ -1,7 +1,5 @@
 // One attempt at an epoch: a base view, a later version, and the cuts of the updates between them.
 // Immutable, so executors can read it. Abandoning it changes nothing.
-//
-// An overlapped attempt has only its fragments, which the coordinator has computed.
 #pragma once
 
 #include <memory>
@@ -20,11 +18,6 @@ struct Attempt {
   // `updates` are those between the version of `base_view` and `version`.
   Attempt(std::shared_ptr<const ForestView> base_view, Version version,
           std::span<const Update> updates);
-  Attempt(std::shared_ptr<const ForestView> base_view, wire::AttemptId overlapped_id,
-          uint64_t epoch_update_count, std::string fragments);
-
-  bool IsOverlapped() const { return id.has_start_version(); }
-  uint64_t GetCutCount() const { return cuts.fragments.count - 1; }
 
   const std::shared_ptr<const ForestView> base;
   const wire::AttemptId id;

@@ -39,17 +39,16 @@ bool Cell::HasShards() const {
 }
 
 bool Cell::HasRequestSinceBase() const {
-  return overlapped_ || std::ranges::any_of(requests_, [this](const auto& entry) {
-           return Epoch(entry.second.id.base_epoch()) >= base_->GetEpoch();
-         });
+  return std::ranges::any_of(requests_, [this](const auto& entry) {
+    return Epoch(entry.second.id.base_epoch()) >= base_->GetEpoch();
+  });
 }
 
 void Cell::HandleProgress() {
   ChangeBase(context_.forest.GetAttemptBase());
-  AdvanceOverlappedRequest();
   AssumeRequest();
   StartRequestedAttempt();
-  if (base_ && !started_version_ && !state_.overlapped_base) {
+  if (base_ && !started_version_) {
     const EpochHistory& history = context_.forest.history;
     // The primaries need not wait for the coordinator's request to advance.
     state_.is_large =
@@ -66,18 +65,13 @@ void Cell::ChangeBase(std::shared_ptr<const ForestView> base) {
   base_ = std::move(base);
   if (is_equal) return;
   base_time_ = context_.now;
-  if (!state_.overlapped_base) ResetAttempt();
-  const Epoch epoch = context_.forest.view->GetEpoch();
-  std::erase_if(requests_,
-                [epoch](const auto& entry) { return Epoch(entry.second.id.base_epoch()) < epoch; });
-}
-
-void Cell::ResetAttempt() {
   started_version_.reset();
   cut_lifetime_.Renew();
   state_.forwarder.reset();
   state_.hedged_slots.clear();
-  state_.overlapped_base.reset();
+  const Epoch epoch = context_.forest.view->GetEpoch();
+  std::erase_if(requests_,
+                [epoch](const auto& entry) { return Epoch(entry.second.id.base_epoch()) < epoch; });
 }
 
 // If an epoch has ended without a request, the coordinator's cluster map may lack this cell.
@@ -106,10 +100,6 @@ void Cell::AssumeRequest() {
 
 void Cell::HandleRequest(NodeId coordinator, const wire::EpochRequest& request) {
   const wire::AttemptId& id = request.attempt();
-  if (id.has_start_version()) return HandleOverlappedRequest(coordinator, request);
-  if (overlapped_ && id.base_epoch() >= overlapped_->request.id.base_epoch()) {
-    DropOverlappedRequest();
-  }
   Request& stored = requests_.try_emplace(coordinator, id, context_.now).first->second;
   if (id.base_epoch() < stored.id.base_epoch()) return;
   if (id.base_epoch() > stored.id.base_epoch()) stored = {id, context_.now};
@@ -154,112 +144,45 @@ void Cell::StartRequestedAttempt() {
 }
 
 void Cell::StartAttempt(const Request& request) {
-  started_version_ = Version(request.id.version());
-  state_.is_large = IsLargeAttempt(context_.CountUpdates(request.id));
-  CreateAttempt(
-      request, Lane::kEpoch,
-      [base = base_, version = *started_version_,
-       updates = context_.forest.history.GetUpdates(base_->GetVersion(), *started_version_)] {
-        return std::make_shared<const Attempt>(base, version, updates.DecodeRecords());
-      });
-}
-
-void Cell::CreateAttempt(const Request& request, Lane lane,
-                         std::function<std::shared_ptr<const Attempt>()> create_attempt) {
   ++attempt_count_;
+  started_version_ = Version(request.id.version());
   cut_path_ = CriticalPath(request.arrival_time);
   cut_path_.EndStage(PathStage::kCellWait, context_.now);
   cut_lifetime_.Renew();
   state_.forwarder.reset();
-  context_.StartComputation(lane, Computation::kCut, context_.CountUpdates(request.id),
-                            std::move(create_attempt),
-                            cut_lifetime_.Guard([this, start_time = context_.now](auto attempt) {
-                              cut_path_.EndStage(PathStage::kCut, context_.now);
-                              last_cut_count_ = attempt->GetCutCount();
-                              state_.forwarder.emplace(context_, std::move(attempt), start_time);
-                              dispatcher_.StartAttempt();
-                              ApplyRequests();
-                            }));
+  state_.is_large = IsLargeAttempt(context_.CountUpdates(request.id));
+  context_.StartComputation(
+      Computation::kCut, context_.CountUpdates(request.id),
+      [base = base_, version = *started_version_,
+       updates = context_.forest.history.GetUpdates(base_->GetVersion(), *started_version_)] {
+        return std::make_shared<const Attempt>(base, version, updates.DecodeRecords());
+      },
+      cut_lifetime_.Guard([this, start_time = context_.now](auto attempt) {
+        cut_path_.EndStage(PathStage::kCut, context_.now);
+        last_cut_count_ = attempt->cuts.links.size();
+        state_.forwarder.emplace(context_, std::move(attempt), start_time);
+        dispatcher_.StartAttempt();
+        ApplyRequests();
+      }));
   ApplyRequests();
-  if (HasShards()) {
-    dispatcher_.PartitionUpdates(GetStartVersion(request.id), Version(request.id.version()));
-  }
+  if (HasShards()) dispatcher_.PartitionUpdates(base_->GetVersion(), *started_version_);
 }
 
 void Cell::ApplyRequests() {
-  if (state_.overlapped_base) ApplyRequest(overlapped_->coordinator, overlapped_->request);
   for (const auto& [coordinator, request] : requests_) {
-    if (IsOnBase(request)) ApplyRequest(coordinator, request);
+    if (!IsOnBase(request)) continue;
+    state_.hedged_slots.insert(request.hedged_slots.begin(), request.hedged_slots.end());
+    if (!state_.forwarder) continue;
+    state_.forwarder->AddSubscriber(coordinator);
+    for (const Slot slot : request.hedged_slots) state_.forwarder->HedgeSlot(slot);
   }
   dispatcher_.AnswerPollsWithWork();
-}
-
-void Cell::ApplyRequest(NodeId coordinator, const Request& request) {
-  state_.hedged_slots.insert(request.hedged_slots.begin(), request.hedged_slots.end());
-  if (!state_.forwarder) return;
-  state_.forwarder->AddSubscriber(coordinator);
-  for (const Slot slot : request.hedged_slots) state_.forwarder->HedgeSlot(slot);
-}
-
-void Cell::HandleOverlappedRequest(NodeId coordinator, const wire::EpochRequest& request) {
-  const wire::AttemptId& id = request.attempt();
-  const auto get_order = [](const wire::AttemptId& attempt) {
-    return std::tuple(attempt.base_epoch(), attempt.start_version(), attempt.version());
-  };
-  const auto has_precedence = [&](const auto& entry) {
-    return !entry.second.is_assumed && entry.second.id.base_epoch() >= id.base_epoch();
-  };
-  if (!request.fragments().empty() && std::ranges::none_of(requests_, has_precedence) &&
-      (!overlapped_ || get_order(id) > get_order(overlapped_->request.id))) {
-    DropOverlappedRequest();
-    overlapped_ = {coordinator, {id, context_.now}, request.fragments()};
-  }
-  if (!overlapped_ || !IsSameAttempt(id, overlapped_->request.id)) return;
-  for (const uint32_t slot : request.hedged_slots())
-    overlapped_->request.hedged_slots.emplace(slot);
-  AdvanceOverlappedRequest();
-  ApplyRequests();
-}
-
-void Cell::AdvanceOverlappedRequest() {
-  if (!overlapped_) return;
-  const wire::AttemptId& id = overlapped_->request.id;
-  const ForestState& forest = context_.forest;
-  const Epoch base_epoch(id.base_epoch());
-  if (forest.view->GetEpoch() < base_epoch) return;
-  if (!state_.overlapped_base && HasBase(id, *forest.view)) {
-    ResetAttempt();
-    std::erase_if(requests_, [](const auto& entry) { return entry.second.is_assumed; });
-    state_.overlapped_base = forest.view;
-    state_.is_large = true;
-  }
-  if (!state_.overlapped_base || forest.view->GetVersion() > GetStartVersion(id) ||
-      forest.history.first_version() > Version(id.base_version()) ||
-      !forest.history.CanTranslate(base_epoch, id.tour_hash())) {
-    return DropOverlappedRequest();
-  }
-  if (!HasShards() || forest.history.last_version() < Version(id.version()) ||
-      std::exchange(overlapped_->has_started, true)) {
-    return;
-  }
-  CreateAttempt(overlapped_->request, Lane::kOverlap,
-                [base = state_.overlapped_base, id, update_count = context_.CountUpdates(id),
-                 fragments = std::move(overlapped_->fragments)]() mutable {
-                  return std::make_shared<const Attempt>(base, id, update_count,
-                                                         std::move(fragments));
-                });
-}
-
-void Cell::DropOverlappedRequest() {
-  overlapped_.reset();
-  if (state_.overlapped_base) ResetAttempt();
 }
 
 void Cell::HandleWorkRequest(const Caller& caller, wire::WorkRequest request) {
   poll_times_[caller.address.node] = context_.now;
   if (!request.slots().empty()) {
     last_poll_time_ = context_.now;
-    AdvanceOverlappedRequest();
     StartRequestedAttempt();
   }
   dispatcher_.HandleWorkRequest(caller, std::move(request));

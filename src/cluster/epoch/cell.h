@@ -4,9 +4,6 @@
 // A cell has one attempt at a time. Of competing attempts on one base the highest version wins, so
 // that all cells and coordinators converge on the same one.
 //
-// An overlapped attempt (overlapped_planner.h) gets its fragments from the coordinator, and lasts
-// beyond the next epoch's commit. It yields to any other request on its base or a later one.
-//
 // After an idle period a cell starts the attempt at the first request by itself, which saves the
 // hop from the coordinator.
 #pragma once
@@ -48,13 +45,6 @@ class Cell {
     bool is_assumed = false;  // The coordinator has not sent it.
   };
 
-  struct OverlappedRequest {
-    NodeId coordinator;
-    Request request;
-    std::string fragments;  // Until the attempt starts.
-    bool has_started = false;
-  };
-
   bool HasShards() const;
   bool HasRequestSinceBase() const;
   bool IsOnBase(const Request& request) const { return base_ && HasBase(request.id, *base_); }
@@ -63,15 +53,7 @@ class Cell {
   void AssumeRequest();
   void StartRequestedAttempt();
   void StartAttempt(const Request& request);
-  void ResetAttempt();
-  // Runs `create_attempt` on the executor of `lane`.
-  void CreateAttempt(const Request& request, Lane lane,
-                     std::function<std::shared_ptr<const Attempt>()> create_attempt);
   void ApplyRequests();
-  void ApplyRequest(NodeId coordinator, const Request& request);
-  void HandleOverlappedRequest(NodeId coordinator, const wire::EpochRequest& request);
-  void AdvanceOverlappedRequest();
-  void DropOverlappedRequest();
 
   EpochContext& context_;
   AttemptState state_;
@@ -80,7 +62,6 @@ class Cell {
   TimePoint base_time_;                     // Of its last change.
   std::map<NodeId, Request> requests_;      // By coordinator.
   std::optional<Version> started_version_;  // Of the attempt on `base_`.
-  std::optional<OverlappedRequest> overlapped_;
   std::optional<TimePoint> last_poll_time_;
   std::map<NodeId, TimePoint> poll_times_;  // By shard node.
   CriticalPath cut_path_;                   // From the request until the cuts were found.

@@ -16,9 +16,7 @@ class CoordinatorChoice {
 
   // Call it while `update_count` updates wait for an attempt of this node on `base_epoch`.
   bool ShouldStartAttempt(Epoch base_epoch, uint64_t update_count);
-  // False once a node that precedes this one has sent a request.
-  bool is_active() const { return is_active_; }
-  // Call it while no updates wait.
+  // Call it while none do.
   void StopWaiting() { wait_.reset(); }
   TimePoint GetDeadline() const { return wait_ ? wait_->check_time : TimePoint::max(); }
   void HandleRequest(NodeId coordinator, const wire::EpochRequest& request);

@@ -166,13 +166,12 @@ void DeltaPipeline::ApplyPendingDelta() {
   const auto encode_epoch = [this, applied, start_time = runtime_.GetTime()] {
     RecordApplyTime(CountTreeChanges(*applied), runtime_.GetTime() - start_time);
     state_.pending->view = forest_->GetView();
-    state_.pending->splice = std::make_shared<const Splice>(std::move(applied->splice));
     // The next attempt finds its cuts meanwhile.
     const auto encoded = std::make_shared<EncodedEpoch>();
     runtime_.RunInBackground(
         Lane::kRouting,
-        [encoded, splice = state_.pending->splice, change = std::move(applied->change)] {
-          *encoded = EncodeEpoch(splice.get(), change);
+        [encoded, applied = std::move(*applied)] {
+          *encoded = EncodeEpoch(&applied.splice, applied.change);
         },
         pending_lifetime_.Guard([this, encoded] { FinishPendingEpoch(std::move(*encoded)); }));
     AdvanceState();

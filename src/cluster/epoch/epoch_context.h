@@ -23,10 +23,9 @@ struct BroadcastAction {
   size_t stripe_count = SIZE_MAX;
 };
 
-// `work` runs on the executor of `lane`, after the earlier work of that lane. `finish` may be null,
-// and is then passed to EpochProtocol::HandleCompletion.
+// `work` runs on an executor, and `finish` is then passed to EpochProtocol::HandleCompletion. One
+// executor runs Computation::kRouting and another one all other work, each in order.
 struct ComputeAction {
-  Lane lane;
   Computation computation;
   uint64_t unit_count = 0;
   Task work;
@@ -73,22 +72,13 @@ struct EpochContext {
 
   uint64_t CountUpdates(const wire::AttemptId& id) const { return forest.history.CountUpdates(id); }
 
-  // `work` must own everything that it reads.
-  void StartJob(Lane lane, Computation computation, uint64_t unit_count, Task work,
-                Task finish = nullptr) {
-    actions.emplace_back(
-        ComputeAction{lane, computation, unit_count, std::move(work), std::move(finish)});
-  }
-
-  // The same, and `finish` gets the result of `work`.
+  // `finish` gets the result of `work`, which must own everything that it reads.
   template <class Work, class Finish>
-  void StartComputation(Lane lane, Computation computation, uint64_t unit_count, Work work,
-                        Finish finish) {
+  void StartComputation(Computation computation, uint64_t unit_count, Work work, Finish finish) {
     const auto result = std::make_shared<std::invoke_result_t<Work>>();
-    StartJob(
-        lane, computation, unit_count,
-        [result, work = std::move(work)]() mutable { *result = work(); },
-        [result, finish = std::move(finish)]() mutable { finish(std::move(*result)); });
+    actions.emplace_back(ComputeAction{
+        computation, unit_count, [result, work = std::move(work)]() mutable { *result = work(); },
+        [result, finish = std::move(finish)]() mutable { finish(std::move(*result)); }});
   }
 
   const NodeId node;

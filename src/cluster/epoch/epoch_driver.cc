@@ -12,8 +12,7 @@ constexpr std::array kComputationMetrics = {
     std::pair(Computation::kRouting, "route_microseconds_total"),
     std::pair(Computation::kClassify, "classify_microseconds_total"),
     std::pair(Computation::kMerge, "merge_microseconds_total"),
-    std::pair(Computation::kPlan, "plan_microseconds_total"),
-    std::pair(Computation::kOverlap, "overlap_microseconds_total")};
+    std::pair(Computation::kPlan, "plan_microseconds_total")};
 
 }  // namespace
 
@@ -82,7 +81,7 @@ void EpochDriver::PerformAction(ComputeAction action) {
   const Computation computation = action.computation;
   const auto duration = std::make_shared<Duration>(0);
   runtime.RunInBackground(
-      action.lane,
+      computation == Computation::kRouting ? Lane::kRouting : Lane::kEpoch,
       [&runtime, computation, duration, count = action.unit_count, work = std::move(action.work)] {
         MeasureStage(runtime, *duration, work);
         runtime.RecordComputation(computation, count);

@@ -13,9 +13,6 @@ constexpr uint64_t kSitesPerHistorySize = 13'000'000;
 constexpr uint64_t kMaxRetainedSpliceBytes = 64 << 20;
 // The limit for the epochs of min_history_duration, if history_bytes is smaller.
 constexpr uint64_t kMaxRecentEpochBytes = 32 << 20;
-// Shards are normally one epoch behind, and the slower replicas of a slot two. While epochs
-// overlap, each is one more.
-constexpr size_t kMinEpochCount = 3;
 
 bool IsVersionGap(const UpdateRecord& record) { return record.encoded_updates.empty(); }
 
@@ -113,7 +110,8 @@ void EpochHistory::AddEpoch(const ForestView& view, EncodedEpoch epoch, TimePoin
   const uint64_t max_bytes = GetMaxBytes(view.GetSummary().site_count);
   // The backlog of an overload can exceed max_bytes, just when shards and watches lag most.
   const uint64_t exempt_bytes = backlog_bytes_ - std::min(backlog_bytes_, max_bytes / 3);
-  while (byte_count_ - exempt_bytes > max_bytes && epochs_.size() > kMinEpochCount) {
+  // Shards are normally one epoch behind, and the slower replicas of a slot two.
+  while (byte_count_ - exempt_bytes > max_bytes && epochs_.size() > 2) {
     const bool is_recent = now - GetSpliceOfOldestEpoch().time < min_duration_;
     if (is_recent && byte_count_ - exempt_bytes <= kMaxRecentEpochBytes) break;
     DropOldestEpoch();

@@ -30,11 +30,6 @@ struct EncodedEpoch {
   std::shared_ptr<const SharedPayload> splice;  // Null if the epoch reset the tour.
 };
 
-// The attempt's epoch has the updates from this version to id.version().
-inline Version GetStartVersion(const wire::AttemptId& id) {
-  return Version(std::max(id.base_version(), id.start_version()));
-}
-
 EncodedEpoch EncodeEpoch(const Splice* splice, const TreeChange& change);
 // Returns a run that leads to `view`, without its splices.
 wire::SpliceRun DescribeSpliceRun(const ForestView& view);
@@ -62,7 +57,7 @@ class EpochHistory {
   // The versions in (from_version, version], without those of the gaps up to last_version().
   uint64_t CountUpdates(Version from_version, Version version) const;
   uint64_t CountUpdates(const wire::AttemptId& id) const {
-    return CountUpdates(GetStartVersion(id), Version(id.version()));
+    return CountUpdates(Version(id.base_version()), Version(id.version()));
   }
   // The first request boundary at least `update_count` versions after `from_version`, or
   // last_version().

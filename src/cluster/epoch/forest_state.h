@@ -12,7 +12,6 @@ struct PendingEpoch {
   std::shared_ptr<const DeltaRecord> delta;
   bool is_committed = false;
   std::shared_ptr<const ForestView> view;  // Null until the delta is applied.
-  std::shared_ptr<const Splice> splice;    // Leads to `view`. Null in a replay or a tour reset.
   std::optional<EncodedEpoch> encoded;     // Follows `view`.
 };
 

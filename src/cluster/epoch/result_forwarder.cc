@@ -66,11 +66,6 @@ void ResultForwarder::AddSlotResult(wire::SlotResult result, const CriticalPath&
   covered_slots_.push_back(
       {slot, is_from_secondary,
        is_whole ? std::make_shared<Candidates>() : classified_links_.at(slot)});
-  if (attempt_->IsOverlapped()) {
-    covered_slots_.back().unclassified_links =
-        std::make_shared<const std::string>(std::move(*result.mutable_changed_links()));
-    result.set_part(wire::SlotResult::CERTIFICATE);
-  }
   ClassifyResult(std::move(result), covered_slots_.back().candidates);
 }
 
@@ -87,7 +82,8 @@ void ResultForwarder::ClassifyResult(wire::SlotResult result,
       AppendElements(DecodeList<LabelledLink>(result.certificate()), candidates->crossing);
     }
   };
-  context_.StartJob(GetLane(), Computation::kClassify, update_count, std::move(classify_links));
+  context_.actions.emplace_back(
+      ComputeAction{Computation::kClassify, update_count, std::move(classify_links), nullptr});
 }
 
 void ResultForwarder::AdvanceState() {
@@ -102,7 +98,7 @@ void ResultForwarder::ForwardResults(NodeId coordinator, size_t first_index) {
   is_merging_ = true;
   const auto unsent = std::span(covered_slots_).subspan(first_index);
   context_.StartComputation(
-      GetLane(), Computation::kMerge, attempt_->GetCutCount(),
+      Computation::kMerge, attempt_->cuts.links.size(),
       [attempt = attempt_, slots = std::vector(unsent.begin(), unsent.end())] {
         return MergeResults(*attempt, slots);
       },
@@ -121,11 +117,10 @@ wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
   wire::CellResult result;
   *result.mutable_attempt() = attempt.id;
   Candidates merged;
-  for (const auto& [slot, is_from_secondary, candidates, unclassified_links] : slots) {
+  for (const auto& [slot, is_from_secondary, candidates] : slots) {
     wire::CellResult::Slot& covered = *result.add_slots();
     covered.set_slot(slot.value);
     covered.set_is_from_secondary(is_from_secondary);
-    if (unclassified_links) result.add_changed_links(*unclassified_links);
     AppendElements(candidates->crossing, merged.crossing);
     AppendElements(candidates->light, merged.light);
     AppendElements(candidates->unlabelled_light, merged.unlabelled_light);

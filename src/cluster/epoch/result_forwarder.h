@@ -1,6 +1,6 @@
 // Gathers the results of a cell's shards in one attempt, classifies and merges them, and sends them
 // to the subscribed coordinators. A message has the slots that were covered since the previous
-// message to that coordinator. The changed links of an overlapped attempt are not classified.
+// message to that coordinator.
 #pragma once
 
 #include <map>
@@ -44,13 +44,9 @@ class ResultForwarder {
     Slot slot;
     bool is_from_secondary = false;
     std::shared_ptr<Candidates> candidates;  // Only the executor reads or writes them.
-    std::shared_ptr<const std::string>
-        unclassified_links;  // Null unless the attempt is overlapped.
   };
 
   static wire::CellResult MergeResults(const Attempt& attempt, std::span<const CoveredSlot> slots);
-  // The results of an overlapped attempt must not wait for the previous epoch's plan or apply.
-  Lane GetLane() const { return attempt_->IsOverlapped() ? Lane::kOverlap : Lane::kEpoch; }
   void ClassifyResult(wire::SlotResult result, std::shared_ptr<Candidates> candidates);
   void ForwardResults(NodeId coordinator, size_t first_index);
 

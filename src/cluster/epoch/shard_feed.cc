@@ -5,55 +5,53 @@
 namespace spantree {
 namespace {
 
-// Both parts of an overlapped attempt, the last epoch, and the ranges of two lagging shards.
-constexpr size_t kMaxPartitionCount = 5;
+// The current attempt, the last epoch, and the ranges of two lagging shards.
+constexpr size_t kMaxPartitionCount = 4;
 // The slower replicas of a slot are normally this far behind.
 constexpr uint64_t kNormalEpochLag = 2;
 // A reply with this many updates is small, even if max_epoch_updates is smaller.
 constexpr uint64_t kMinUpdateLimit = 2000;
 
-bool IsLagging(const wire::WorkRequest::Slot& replica, const ForestView& view) {
-  return view.GetEpoch() - Epoch(replica.label_epoch()) > kNormalEpochLag;
-}
-
 }  // namespace
 
-bool ShardFeed::IsAhead(const wire::WorkRequest::Slot& replica, const ForestView& view) {
+bool ShardFeed::IsAhead(const wire::WorkRequest::Slot& replica) const {
   // The start of a restore raises the version without an epoch.
-  return Epoch(replica.label_epoch()) > view.GetEpoch() ||
-         Version(replica.version()) > view.GetVersion();
+  return Epoch(replica.label_epoch()) > forest_.view->GetEpoch() ||
+         Version(replica.version()) > forest_.view->GetVersion();
 }
 
-bool ShardFeed::CanAdvance(const wire::WorkRequest::Slot& replica, const ForestView& view) const {
+bool ShardFeed::IsLagging(const wire::WorkRequest::Slot& replica) const {
+  return forest_.view->GetEpoch() - Epoch(replica.label_epoch()) > kNormalEpochLag;
+}
+
+bool ShardFeed::CanAdvance(const wire::WorkRequest::Slot& replica) const {
   const EpochHistory& history = forest_.history;
   const Epoch label_epoch(replica.label_epoch());
   return Version(replica.version()) >= history.first_version() &&
          history.CanTranslate(label_epoch, replica.tour_hash()) &&
-         !(IsLagging(replica, view) && history.ExceedsSpliceLimit(label_epoch));
+         !(IsLagging(replica) && history.ExceedsSpliceLimit(label_epoch));
 }
 
-bool ShardFeed::ExceedsUpdateLimit(const wire::WorkRequest& request, const ForestView& view) const {
+bool ShardFeed::ExceedsUpdateLimit(const wire::WorkRequest& request) const {
   uint64_t update_count = 0;
   for (const wire::WorkRequest::Slot& replica : request.slots()) {
     const Version version(replica.version());
-    if (IsAhead(replica, view) || version < forest_.history.first_version()) continue;
+    if (IsAhead(replica) || version < forest_.history.first_version()) continue;
     // The hash gives each slot an equal share of the updates.
-    update_count +=
-        forest_.history.CountUpdates(version, view.GetVersion()) / Slot(replica.slot()).count();
+    update_count += forest_.history.CountUpdates(version, forest_.view->GetVersion()) /
+                    Slot(replica.slot()).count();
   }
   return update_count > std::max(kNormalEpochLag * max_epoch_updates_, kMinUpdateLimit);
 }
 
-bool ShardFeed::NeedsAdvance(const wire::WorkRequest::Slot& replica, const ForestView& view,
-                             bool is_eager) const {
-  return Epoch(replica.label_epoch()) < view.GetEpoch() &&
+bool ShardFeed::NeedsAdvance(const wire::WorkRequest::Slot& replica, bool is_eager) const {
+  return Epoch(replica.label_epoch()) < forest_.view->GetEpoch() &&
          (is_eager || Version(replica.version()) <= forest_.history.first_version());
 }
 
-WorkOrder ShardFeed::MakeOrder(const wire::WorkRequest& request,
-                               std::shared_ptr<const ForestView> target_view,
-                               const Attempt* attempt, const TaskChooser& choose_task) {
-  WorkOrder order = {.view = std::move(target_view)};
+WorkOrder ShardFeed::MakeOrder(const wire::WorkRequest& request, const Attempt* attempt,
+                               const TaskChooser& choose_task) {
+  WorkOrder order = {.view = forest_.view};
   const ForestView& view = *order.view;
   const Version version = view.GetVersion();
   Epoch oldest_epoch = view.GetEpoch();
@@ -63,11 +61,11 @@ WorkOrder ShardFeed::MakeOrder(const wire::WorkRequest& request,
     wire::WorkReply::Slot& work = *order.reply.add_slots();
     WorkOrder::SlotSources& sources = order.slot_sources.emplace_back();
     *work.mutable_from() = replica;
-    if (!CanAdvance(replica, view)) {
+    if (!CanAdvance(replica)) {
       work.set_must_reload(true);
       continue;
     }
-    if (IsLagging(replica, view) && ExceedsUpdateLimit(request, view)) {
+    if (IsLagging(replica) && ExceedsUpdateLimit(request)) {
       work.set_must_read_log(true);
       continue;
     }
@@ -79,9 +77,7 @@ WorkOrder ShardFeed::MakeOrder(const wire::WorkRequest& request,
     }
     if (task != Task::kSearch) continue;
     work.set_attempt_updates("");
-    const Version start_version = GetStartVersion(attempt->id);
-    if (version < start_version) sources.preceding_updates = GetPartition(version, start_version);
-    sources.attempt_updates = GetPartition(start_version, Version(attempt->id.version()));
+    sources.attempt_updates = GetPartition(version, Version(attempt->id.version()));
     *order.reply.mutable_attempt() = attempt->id;
     order.fragments = attempt->encoded_fragments;
   }
@@ -90,10 +86,8 @@ WorkOrder ShardFeed::MakeOrder(const wire::WorkRequest& request,
   const bool is_cached = Epoch(request.cached_epoch()) == view.GetEpoch() &&
                          request.cached_tour_hash() == view.GetTourHash() &&
                          request.cached_splice_count() >= view.GetEpoch() - oldest_epoch;
-  if (!is_cached && oldest_epoch < view.GetEpoch()) {
+  if (!is_cached && oldest_epoch < view.GetEpoch())
     order.splices = forest_.history.ListSplices(oldest_epoch);
-    order.splices.resize(view.GetEpoch() - oldest_epoch);
-  }
   return order;
 }
 

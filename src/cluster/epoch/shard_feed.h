@@ -19,17 +19,13 @@ class ShardFeed {
   ShardFeed(const ForestState& forest, uint64_t max_epoch_updates)
       : forest_(forest), max_epoch_updates_(max_epoch_updates) {}
 
-  // Each `view` is the forest's, or an earlier one from which its history leads there.
-
-  // True if `replica` has an epoch or a version that `view` lacks.
-  static bool IsAhead(const wire::WorkRequest::Slot& replica, const ForestView& view);
+  // True if `replica` has an epoch or a version that this forest lacks.
+  bool IsAhead(const wire::WorkRequest::Slot& replica) const;
   // True if `replica` lacks an epoch. Unless `is_eager`, the history must be about to drop that.
-  bool NeedsAdvance(const wire::WorkRequest::Slot& replica, const ForestView& view,
-                    bool is_eager) const;
+  bool NeedsAdvance(const wire::WorkRequest::Slot& replica, bool is_eager) const;
 
-  // A replica that is ahead must get Task::kNone. A search needs an `attempt` on `target_view`.
-  WorkOrder MakeOrder(const wire::WorkRequest& request,
-                      std::shared_ptr<const ForestView> target_view, const Attempt* attempt,
+  // A replica that is ahead must get Task::kNone. A search needs an `attempt` on the current view.
+  WorkOrder MakeOrder(const wire::WorkRequest& request, const Attempt* attempt,
                       const TaskChooser& choose_task);
   std::shared_ptr<UpdatePartition> GetPartition(Version from_version, Version version);
 
@@ -39,9 +35,10 @@ class ShardFeed {
     std::shared_ptr<UpdatePartition> partition;
   };
 
-  bool CanAdvance(const wire::WorkRequest::Slot& replica, const ForestView& view) const;
+  bool IsLagging(const wire::WorkRequest::Slot& replica) const;
+  bool CanAdvance(const wire::WorkRequest::Slot& replica) const;
   // True if the committed updates that all replicas of `request` lack are too many for one reply.
-  bool ExceedsUpdateLimit(const wire::WorkRequest& request, const ForestView& view) const;
+  bool ExceedsUpdateLimit(const wire::WorkRequest& request) const;
 
   const ForestState& forest_;
   const uint64_t max_epoch_updates_;

@@ -15,17 +15,14 @@ void WorkDispatcher::HandleWorkRequest(const Caller& caller, wire::WorkRequest r
 const Attempt* WorkDispatcher::FindAttempt() const {
   if (!state_.forwarder) return nullptr;
   const Attempt* attempt = state_.forwarder->attempt().get();
-  return attempt->IsOverlapped() || attempt->base->GetEpoch() == context_.forest.view->GetEpoch()
-             ? attempt
-             : nullptr;
+  return attempt->base->GetEpoch() == context_.forest.view->GetEpoch() ? attempt : nullptr;
 }
 
 // Before the attempt, a secondary would delay the search of its node's primary. During it, one that
 // is more than one epoch behind follows that search in the same reply, so that it cannot starve.
 bool WorkDispatcher::IsDeferred(const wire::WorkRequest::Slot& replica) const {
   if (!state_.is_large || !replica.is_secondary() ||
-      state_.hedged_slots.contains(Slot(replica.slot())) ||
-      !(state_.overlapped_base || context_.forest.GetAttemptBase())) {
+      state_.hedged_slots.contains(Slot(replica.slot())) || !context_.forest.GetAttemptBase()) {
     return false;
   }
   const Attempt* attempt = FindAttempt();
@@ -33,37 +30,18 @@ bool WorkDispatcher::IsDeferred(const wire::WorkRequest::Slot& replica) const {
          (!have_primaries_finished_ && replica.label_epoch() + 1 >= attempt->id.base_epoch());
 }
 
-const std::shared_ptr<const ForestView>& WorkDispatcher::ChooseView(
-    const wire::WorkRequest::Slot& replica) const {
-  const std::shared_ptr<const ForestView>& base = state_.overlapped_base;
-  const bool awaits_search =
-      base && base->GetEpoch() < context_.forest.view->GetEpoch() &&
-      !ShardFeed::IsAhead(replica, *base) &&
-      (replica.is_secondary() || !state_.forwarder || state_.forwarder->NeedsSearch(replica));
-  return awaits_search ? base : context_.forest.view;
-}
-
 ShardFeed::Task WorkDispatcher::ChooseTask(const wire::WorkRequest::Slot& replica) const {
   using enum ShardFeed::Task;
-  const ForestView& view = *ChooseView(replica);
-  if (ShardFeed::IsAhead(replica, view) || IsDeferred(replica)) return kNone;
-  const Attempt* attempt = FindAttempt();
-  return attempt != nullptr && attempt->base->GetEpoch() == view.GetEpoch() &&
-                 state_.forwarder->NeedsSearch(replica)
-             ? kSearch
-             : kAdvance;
-}
-
-bool WorkDispatcher::HasWork(const wire::WorkRequest::Slot& replica, bool is_eager) const {
-  const ShardFeed::Task task = ChooseTask(replica);
-  return task == ShardFeed::Task::kAdvance
-             ? feed_.NeedsAdvance(replica, *ChooseView(replica), is_eager)
-             : task != ShardFeed::Task::kNone;
+  if (feed_.IsAhead(replica) || IsDeferred(replica)) return kNone;
+  return FindAttempt() != nullptr && state_.forwarder->NeedsSearch(replica) ? kSearch : kAdvance;
 }
 
 bool WorkDispatcher::HasWork(const Poll& poll, bool is_eager) const {
-  return std::ranges::any_of(poll.request.slots(),
-                             [&](const auto& replica) { return HasWork(replica, is_eager); });
+  return std::ranges::any_of(poll.request.slots(), [&](const wire::WorkRequest::Slot& replica) {
+    const ShardFeed::Task task = ChooseTask(replica);
+    return task == ShardFeed::Task::kAdvance ? feed_.NeedsAdvance(replica, is_eager)
+                                             : task != ShardFeed::Task::kNone;
+  });
 }
 
 void WorkDispatcher::AnswerPolls(bool is_eager) {
@@ -87,22 +65,13 @@ void WorkDispatcher::AnswerPoll(const Poll& poll) {
     return !replica.is_secondary() && ChooseTask(replica) == kSearch &&
            merge_plan_.FindMembers(Slot(replica.slot()), node) != nullptr;
   });
-  // A reply leads to one view. The work on the older one is first.
-  std::shared_ptr<const ForestView> view = context_.forest.view;
-  for (const wire::WorkRequest::Slot& replica : poll.request.slots()) {
-    if (ChooseView(replica) != context_.forest.view && HasWork(replica, /*is_eager=*/true)) {
-      view = ChooseView(replica);
-    }
-  }
   const auto choose_task = [&](const wire::WorkRequest::Slot& replica) {
-    return (has_merge && replica.is_secondary()) || ChooseView(replica) != view
-               ? kNone
-               : ChooseTask(replica);
+    return has_merge && replica.is_secondary() ? kNone : ChooseTask(replica);
   };
   WorkOrder& order =
-      orders_.emplace_back(feed_.MakeOrder(poll.request, view, FindAttempt(), choose_task));
+      orders_.emplace_back(feed_.MakeOrder(poll.request, FindAttempt(), choose_task));
   order.caller = poll.caller;
-  order.reply.set_splits_results(state_.is_large && !state_.overlapped_base);
+  order.reply.set_splits_results(state_.is_large);
   if (!poll.request.has_missed_broadcast()) broadcaster_.OmitPayloads(order);
   for (wire::WorkReply::Slot& work : *order.reply.mutable_slots()) {
     const bool advances = work.from().label_epoch() < order.reply.base().epoch();
@@ -124,7 +93,7 @@ void WorkDispatcher::AdvanceState() {
 void WorkDispatcher::SendOrders() {
   if (orders_.empty()) return;
   context_.StartComputation(
-      Lane::kRouting, Computation::kRouting, /*unit_count=*/0,
+      Computation::kRouting, /*unit_count=*/0,
       [orders = std::exchange(orders_, {})]() mutable {
         std::vector<SendAction> replies;
         replies.reserve(orders.size());
@@ -146,18 +115,18 @@ void WorkDispatcher::SendOrders() {
 
 void WorkDispatcher::PartitionUpdates(Version from_version, Version version) {
   SendOrders();
-  context_.StartJob(
-      Lane::kRouting, Computation::kRouting,
-      context_.forest.history.CountUpdates(from_version, version),
+  context_.actions.emplace_back(ComputeAction{
+      Computation::kRouting, context_.forest.history.CountUpdates(from_version, version),
       [partition = feed_.GetPartition(from_version, version),
-       slot = context_.topology.slots.front()] { partition->GetEncodedUpdates(slot); });
+       slot = context_.topology.slots.front()] { partition->GetEncodedUpdates(slot); },
+      nullptr});
 }
 
 void WorkDispatcher::StartAttempt() {
   pollers_.StartAttempt();
   std::map<Slot, NodeId> primaries = pollers_.ListPrimaries();
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
-  const uint64_t cut_count = state_.forwarder->attempt()->GetCutCount();
+  const uint64_t cut_count = state_.forwarder->attempt()->cuts.links.size();
   merge_plan_ = {primaries, cut_count / context_.options.cuts_per_merge_member};
   if (merge_plan_.EstimateSavedLinks(cut_count) < context_.options.min_merge_saving_links) {
     merge_plan_ = {};

@@ -4,9 +4,6 @@
 // A large attempt spends more messages to overlap its stages. The primaries advance while the cell
 // finds the cuts; the cell classifies their changed links while they search; and the secondaries
 // advance only after that, while the delta is planned and applied.
-//
-// An overlapped attempt continues when the next epoch is published. A replica that may yet have to
-// search for it is then advanced no further than its base.
 #pragma once
 
 #include <map>
@@ -24,7 +21,6 @@ struct AttemptState {
   std::optional<ResultForwarder> forwarder;  // Absent until the cuts are found.
   std::set<Slot> hedged_slots;
   bool is_large = false;
-  std::shared_ptr<const ForestView> overlapped_base;  // Null unless the attempt is overlapped.
 };
 
 class WorkDispatcher {
@@ -58,10 +54,7 @@ class WorkDispatcher {
   // Null until the shards can get both the attempt and its base.
   const Attempt* FindAttempt() const;
   bool IsDeferred(const wire::WorkRequest::Slot& replica) const;
-  // The view to which `replica` is to advance.
-  const std::shared_ptr<const ForestView>& ChooseView(const wire::WorkRequest::Slot& replica) const;
   ShardFeed::Task ChooseTask(const wire::WorkRequest::Slot& replica) const;
-  bool HasWork(const wire::WorkRequest::Slot& replica, bool is_eager) const;
   bool HasWork(const Poll& poll, bool is_eager) const;
   void AnswerPolls(bool is_eager);
   void AnswerPoll(const Poll& poll);

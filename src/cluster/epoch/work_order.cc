@@ -22,8 +22,7 @@ wire::Message WorkOrder::BuildReply() && {
   for (int index = 0; index < reply.slots_size(); ++index) {
     wire::WorkReply::Slot& work = *reply.mutable_slots(index);
     const Slot slot(work.from().slot());
-    const auto& [base_updates, preceding_updates, attempt_updates] = slot_sources[index];
-    if (preceding_updates) work.set_preceding_updates(preceding_updates->GetEncodedUpdates(slot));
+    const auto& [base_updates, attempt_updates] = slot_sources[index];
     if (attempt_updates) work.set_attempt_updates(attempt_updates->GetEncodedUpdates(slot));
     if (!base_updates) continue;
     const std::string& encoded_updates = base_updates->GetEncodedUpdates(slot);

@@ -23,7 +23,6 @@ struct WorkOrder {
   // For the element of reply.slots() with the same index. Null if it needs no such updates.
   struct SlotSources {
     std::shared_ptr<UpdatePartition> base_updates;
-    std::shared_ptr<UpdatePartition> preceding_updates;
     std::shared_ptr<UpdatePartition> attempt_updates;
   };
 

@@ -150,7 +150,8 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
   }
 
   SearchResult found =
-      replicas_.at(Slot(result.slot()))->Search(work.attempt(), slot_work, fragments, sink);
+      replicas_.at(Slot(result.slot()))
+          ->Search(slot_work.attempt_updates(), Version(work.attempt().version()), fragments, sink);
   result.set_changed_links(EncodeList(found.changed_links));
 
   const Duration duration = runtime().GetTime() - start_time;

@@ -88,20 +88,12 @@ bool SlotReplica::Advance(const SpliceRun& run, const wire::WorkReply::Slot& wor
   return true;
 }
 
-SearchResult SlotReplica::Search(const wire::AttemptId& attempt, const wire::WorkReply::Slot& work,
+SearchResult SlotReplica::Search(std::string_view encoded_updates, Version version,
                                  const Fragments& fragments, const ChangedLinksSink& sink) {
-  attempt_updates_ = DecodeUpdates(work.preceding_updates());
-  const size_t preceding_count = attempt_updates_.size();
-  AppendDecodedUpdates(work.attempt_updates(), attempt_updates_);
-  attempt_version_ = Version(attempt.version());
+  attempt_updates_ = DecodeUpdates(encoded_updates);
+  attempt_version_ = version;
   member_.runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
-  SearchResult result = store_->links().Search(
-      attempt_updates_, fragments, member_.options().search_mode, sink, preceding_count);
-  if (attempt.start_version() > attempt.base_version()) {
-    attempt_updates_.resize(preceding_count);
-    attempt_version_ = Version(attempt.start_version());
-  }
-  return result;
+  return store_->links().Search(attempt_updates_, fragments, member_.options().search_mode, sink);
 }
 
 void SlotReplica::StageRun(const wire::StagingRequest& request) {

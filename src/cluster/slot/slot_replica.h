@@ -16,8 +16,8 @@ class SlotReplica {
   // Moves to the epoch of `run`. Returns false if `work` does not apply to this state.
   bool Advance(const SpliceRun& run, const wire::WorkReply::Slot& work);
   // Evaluates the attempt that follows a successful Advance.
-  SearchResult Search(const wire::AttemptId& attempt, const wire::WorkReply::Slot& work,
-                      const Fragments& fragments, const ChangedLinksSink& sink);
+  SearchResult Search(std::string_view encoded_updates, Version version, const Fragments& fragments,
+                      const ChangedLinksSink& sink);
 
   void StageRun(const wire::StagingRequest& request);
   void ReceiveLabels(wire::SharedLabels labels);
@@ -45,8 +45,7 @@ class SlotReplica {
   std::unique_ptr<SlotLoader> loader_;
   std::unique_ptr<LabelledStore> store_;  // Null while loading.
   bool is_serving_ = false;
-  // The part of the last attempt that is usually the next epoch: its updates need not be sent
-  // twice.
+  // The last attempt, which is usually the next epoch: its updates need not be sent twice.
   std::vector<Update> attempt_updates_;
   Version attempt_version_;
   std::optional<TimePoint> checkpoint_deadline_;  // Present while a rebuild delays checkpoints.

@@ -13,9 +13,6 @@ struct ClusterOptions {
   SearchMode search_mode = SearchMode::kAutomatic;
   // An epoch takes whole requests until it has this many updates, or more (EpochLimit).
   uint64_t max_epoch_updates = 200'000;
-  // The search for the next epoch starts before an epoch is planned if this many updates wait for
-  // it.
-  uint64_t min_overlapped_epoch_updates = 50'000;
   // The log admits the updates of this many full epochs, however slow the recent ones were.
   uint64_t min_backlog_limit_epochs = 5;
   // A forest replica merges a bulk run into its tree in batches of at least this many puts.
