@@ -184,18 +184,20 @@ TEST_F(SmallZoneTest, IncompleteReportsDoNotBringTheForestBack) {
   EXPECT_EQ(ListZones(placement, FindNodes(placement, &NodeRoles::forest)), "aaa");
 }
 
-TEST(LogMemberCountTest, ClusterOfOneFounderWithFixedRolesGrowsToThreeMembers) {
+TEST(LogMemberCountTest, ClusterOfOneFounderWithFixedRolesGrowsToThreeMembersAndBeyond) {
   wire::Placement placement = MakeFounders("a");
   const wire::NodeInfo automatic_node = placement.nodes(0);
   SetRoles(*placement.mutable_nodes(0), {true, true, true});
   placement.mutable_nodes(0)->set_has_fixed_roles(true);
   InitializePlacement(placement);
-  for (wire::NodeInfo node = automatic_node; placement.nodes_size() < 3;) {
-    node.mutable_address()->set_port(placement.nodes_size() + 1);
-    AdmitNode(placement, node);
+  for (const int node_count : {3, 5}) {
+    for (wire::NodeInfo node = automatic_node; placement.nodes_size() < node_count;) {
+      node.mutable_address()->set_port(placement.nodes_size() + 1);
+      AdmitNode(placement, node);
+    }
+    PlanUntilStable(placement);
+    EXPECT_EQ(FindNodes(placement, &NodeRoles::log).size(), node_count);
   }
-  PlanUntilStable(placement);
-  EXPECT_EQ(FindNodes(placement, &NodeRoles::log).size(), 3);
 }
 
 TEST(LogMemberCountTest, FailedMemberOfThreeStaysWithoutASubstitute) {

@@ -67,6 +67,12 @@ def is_process_running(pid: int) -> bool:
     return Path(f"/proc/{pid}").exists()
 
 
+def remove_resume_token(peer_address: str) -> None:
+    directory = os.environ.get("RUNTIME_DIRECTORY", f"/dev/shm/spantree-{os.geteuid()}")
+    for path in Path(directory).glob(f"resume-token-*-{peer_address}"):
+        path.unlink()
+
+
 def copy_as_disk_image(source: Path, destination: Path) -> Path:
     """Copies a data directory for restore_disk_image."""
 
@@ -132,6 +138,7 @@ class Cluster:
         self._supervisor.send_signal(signal_number)
 
     def kill_node(self, node_id: int) -> None:
+        """Also removes the node's resume token, as a power loss does."""
         if process := self._restarted_processes.pop(node_id, None):
             process.kill()
             process.wait()
@@ -139,6 +146,8 @@ class Cluster:
             pid = self.nodes[node_id]["pid"]
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: not is_process_running(pid), f"node {node_id} has ended")
+        command = self.nodes[node_id]["command"]
+        remove_resume_token(command[command.index("--advertise") + 1])
 
     @contextmanager
     def pause_node(self, node_id: int) -> Iterator[None]:

@@ -1,14 +1,20 @@
 """Runs one `spantree node` process per node."""
 
 import json
-import os
 import shutil
 import subprocess
 from pathlib import Path
 from typing import Any, Sequence
 
 from api_client import ApiClient
-from cluster_processes import BINARY, Cluster, find_free_ports, run_command, wait_until
+from cluster_processes import (
+    BINARY,
+    Cluster,
+    find_free_ports,
+    remove_resume_token,
+    run_command,
+    wait_until,
+)
 
 MAX_NODE_COUNT = 8
 
@@ -54,8 +60,7 @@ class Nodes:
         """Also removes the node's resume token, as a power loss does."""
         self.processes[index].kill()
         self.processes[index].wait()
-        for path in Path(os.environ["RUNTIME_DIRECTORY"]).glob(f"*-{self.get_address(index)}"):
-            path.unlink()
+        remove_resume_token(self.get_address(index))
 
     def erase_node(self, index: int) -> None:
         self.kill_node(index)

@@ -142,7 +142,7 @@ TEST(FullDiskTest, NoReplicaMovesAfterAllDisksWereFull) {
 }
 
 TEST(FullDiskTest, LogMemberWithAFullDiskIsReplacedOnce) {
-  ClusterConfig config = MakeConfig(7);
+  ClusterConfig config = SetLogMemberCount(MakeConfig(7), 5);
   config.has_fixed_roles = false;
   config.options.replacement_timeout = 5s;
   Scenario scenario(config);

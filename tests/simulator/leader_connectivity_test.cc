@@ -27,10 +27,14 @@ ClusterConfig MakeConfig(NodeId node_count, Duration replacement_timeout) {
   return config;
 }
 
+// The voters are the nodes 0 to 4.
+ClusterConfig MakeFiveVoterConfig() { return SetLogMemberCount(MakeConfig(16, 1h), 5); }
+
 class ConnectivityScenario : public Scenario {
  public:
   ConnectivityScenario(NodeId node_count, uint64_t seed, Duration replacement_timeout = 1h)
-      : Scenario(MakeConfig(node_count, replacement_timeout), seed) {
+      : ConnectivityScenario(MakeConfig(node_count, replacement_timeout), seed) {}
+  ConnectivityScenario(ClusterConfig config, uint64_t seed) : Scenario(std::move(config), seed) {
     world().RunFor(2s);
     leaders_ = {monitor().status().leader};
     cluster().SetMessageFilter([this](const Envelope& envelope) {
@@ -139,14 +143,14 @@ TEST(LeaderConnectivityTest, LeaderStaysWhileNodesStopAndStart) {
 }
 
 TEST(LeaderConnectivityTest, LeaderStaysIfEveryVoterMissesAnotherNode) {
-  ConnectivityScenario scenario(16, 1);
+  ConnectivityScenario scenario(MakeFiveVoterConfig(), 1);
   for (NodeId voter = 0; voter < 5; ++voter) scenario.BlockMessages(voter, {voter + 5});
   scenario.world().RunFor(30s);
   EXPECT_EQ(scenario.leaders().size(), 1);
 }
 
 TEST(LeaderConnectivityTest, LeaderStaysIfTheBetterVoterLacksAMajority) {
-  ConnectivityScenario scenario(16, 1);
+  ConnectivityScenario scenario(MakeFiveVoterConfig(), 1);
   const NodeId leader = scenario.leaders().front();
   const NodeId better_voter = (leader + 1) % 5;
   for (NodeId voter = 0; voter < 5; ++voter) {
@@ -159,7 +163,7 @@ TEST(LeaderConnectivityTest, LeaderStaysIfTheBetterVoterLacksAMajority) {
 }
 
 TEST(LeaderConnectivityTest, OneVoterThatReachesTheForestSuffices) {
-  ConnectivityScenario scenario(16, 1);
+  ConnectivityScenario scenario(MakeFiveVoterConfig(), 1);
   const NodeId leader = scenario.leaders().front();
   const NodeId relay = (leader + 1) % 5;
   const std::vector<NodeId> forests = scenario.SelectNodes(Targets::kForestReplicas);

@@ -12,9 +12,8 @@ using testing::HasSubstr;
 
 class CopyScenario : public Scenario {
  public:
-  explicit CopyScenario(size_t node_count) : Scenario(MakeAutomaticConfig(node_count)) {
-    world().RunFor(2s);
-  }
+  explicit CopyScenario(size_t node_count) : CopyScenario(MakeAutomaticConfig(node_count)) {}
+  explicit CopyScenario(ClusterConfig config) : Scenario(std::move(config)) { world().RunFor(2s); }
 
   DiskImage CopyDisk(NodeId node) { return GetMachine(node).disk().TakeSnapshot(); }
   void RestoreCopy(NodeId node, const DiskImage& image) {
@@ -99,31 +98,37 @@ TEST(RestoredCopyTest, FormerThreeNodeClusterWaitsForTheOthers) {
   }
 }
 
-// Two former voters have their own directories. All nodes that saw them replaced are copies.
+// Two former voters, a majority of their list, have their own directories. All nodes that saw them
+// replaced are copies, except for node 1 unless it returns with a disk image.
 TEST(RestoredCopyTest, CopiesDoNotCompleteTheCensus) {
-  CopyScenario scenario(5);
-  std::map<NodeId, DiskImage> copies;
-  for (const NodeId node : {2, 3, 4}) copies[node] = scenario.CopyDisk(node);
-  for (const NodeId node : {0, 1}) {
-    scenario.GetMachine(node).CutPower();
-    scenario.WaitUntil("the voter is replaced", [&] {
-      const wire::LogMembers& members = scenario.cluster().GetPlacement().log_members();
-      return !IsVoter(members, node) && members.target().empty();
-    });
+  for (const bool has_disk_image : {false, true}) {
+    SCOPED_TRACE(has_disk_image);
+    CopyScenario scenario(SetLogMemberCount(MakeAutomaticConfig(5), 3));
+    const DiskImage image = scenario.CopyDisk(1);
+    std::map<NodeId, DiskImage> copies;
+    for (const NodeId node : {2, 3, 4}) copies[node] = scenario.CopyDisk(node);
+    for (const NodeId node : {0, 1}) {
+      scenario.GetMachine(node).CutPower();
+      scenario.WaitUntil("the voter is replaced", [&] {
+        const wire::LogMembers& members = scenario.cluster().GetPlacement().log_members();
+        return !IsVoter(members, node) && members.target().empty();
+      });
+    }
+    scenario.CommitRandomRequests(2);
+    if (has_disk_image) scenario.GetMachine(1).disk().Restore(image);
+    std::map<NodeId, DiskImage> originals;
+    for (const auto& [node, copy] : copies) {
+      originals[node] = scenario.CopyDisk(node);
+      scenario.RestoreCopy(node, copy);
+    }
+    scenario.ExpectRefusalsInIsolation({0, 1, 2, 3, 4});
+    for (const auto& [node, original] : originals) {
+      scenario.GetMachine(node).CutPower();
+      scenario.GetMachine(node).disk().Restore(original);
+    }
+    scenario.cluster().StartAllNodes();
+    scenario.CheckFinalState();
   }
-  scenario.CommitRandomRequests(2);
-  std::map<NodeId, DiskImage> originals;
-  for (const auto& [node, copy] : copies) {
-    originals[node] = scenario.CopyDisk(node);
-    scenario.RestoreCopy(node, copy);
-  }
-  scenario.ExpectRefusalsInIsolation({0, 1, 2, 3, 4});
-  for (const auto& [node, original] : originals) {
-    scenario.GetMachine(node).CutPower();
-    scenario.GetMachine(node).disk().Restore(original);
-  }
-  scenario.cluster().StartAllNodes();
-  scenario.CheckFinalState();
 }
 
 TEST(RestoredCopyTest, OneCopyAmongThreeNeedsNoOperatorAfterAPowerLoss) {

@@ -14,7 +14,7 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Nodes 0 to 4 have the log, 0 to 5 the slots and 6 to 8 the forest.
+// Nodes 0 to 6 have the log, 0 to 5 the slots and 6 to 8 the forest.
 ClusterConfig MakeAutomaticConfig(Duration replacement_timeout) {
   ClusterConfig config = MakeScenarioConfig(ChooseRoles(9));
   config.has_fixed_roles = false;

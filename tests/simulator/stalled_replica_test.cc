@@ -182,7 +182,7 @@ TEST_F(StalledReplicaTest, LoadThatWaitsForAForestIsNotStalled) {
 }
 
 TEST(StalledLogTest, FollowerIsReplaced) {
-  ClusterConfig config = MakeConfig(ChooseRoles(4));
+  ClusterConfig config = SetLogMemberCount(MakeConfig(ChooseRoles(4)), 3);
   config.has_fixed_roles = false;
   Scenario scenario(config);
   const NodeId follower = (scenario.monitor().status().leader + 1) % 3;
@@ -219,7 +219,7 @@ TEST(StalledLogTest, NoMemberIsReplacedAfterAllLogDisksHung) {
 }
 
 TEST(StalledLogTest, MemberWhoseDiskHangsAtItsStartIsReplaced) {
-  ClusterConfig config = MakeConfig(ChooseRoles(4));
+  ClusterConfig config = SetLogMemberCount(MakeConfig(ChooseRoles(4)), 3);
   config.has_fixed_roles = false;
   Scenario scenario(config);
   scenario.GetMachine(2).Crash();
