@@ -351,3 +351,61 @@ An unchanged test that passes proved too little: faster refusals and relays can 
 | `NodeProbesNoLaterHubWhileItsSecondAwaitsTheLog` allows probes for a relay | Accepted: only to hubs that already send notices to the node, so it gets no new peer |
 | Three mutants seemed caught by `--old-disks` seeds 145 and 221, which failed through the harness's overload and not through the mutation | Seed 232 catches `recovery_without_census`. `recovery_without_listening` and `plan_drops_substitutes` now name unit tests; the second needed a new one |
 | With the range index, the test of abandoned searches called the policy directly, so nothing checked that a search informs it | `BudgetBoundsTheWorkWhereNoListHelps` does |
+
+## Review of the changes from 5f70cec to b07a6beb
+
+A model that wrote none of the code or tests matched the tests of both commits by name, and read every change to an existing test from 02b1a6a to b07a6beb.
+The edited tests kept their strictness, with the exceptions below. The larger loss was in tests that nobody had edited: more voters and resume tokens had changed what they exercise.
+
+### Restored
+
+| Finding | Change |
+|---|---|
+| `Cluster.kill_node` of the integration tests kept the resume token. Tests that kill all nodes, such as those of `test_recovery.py`, no longer held a recovery election. | It removes the token, like the other helpers |
+| Three tests of `LeaderConnectivityTest` partition the voters 0 to 4, but 16 nodes now have seven. The other two still reached the forest. | They ask for five voters |
+| Two tests of `StalledLogTest`, and `LogMemberWithAFullDiskIsReplacedOnce`, expect a log member to be replaced. With every node a voter, it was only dropped. | They ask for their former three or five voters |
+| In `CopiesDoNotCompleteTheCensus`, the two former voters were no majority of five. Even with three voters it passed without the census's rule for copies, because one of them had seen the first change. | Three voters, and a variant with a disk image, which starts a second history without the rule. The planted bug `copies_complete_the_census` removes the rule. |
+| The test of a founder with fixed roles grew to three nodes instead of five | It checks both sizes |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| Tests that ask for `--log-members 3` or 5, and planner tests with new counts | The same scenario as before, or an exact new value |
+| The fault models allow F lost disks instead of any minority | The same number for each default cluster. With an explicit `--log-members 5` on fewer than seven nodes, the checker now injects one lost disk instead of two; no test uses that. |
+| `ReplicasOfASlotShareTheirLabelsButDoNotNeedTo` waits 1 s before it ends the bulk run | The assertion is unchanged. Without the wait it passes with its own seed, but fails with 2 of 20 others, in which fewer labels are shared. With it, 40 of 40 pass. A replica may miss so short a run, and sharing is optional. |
+| Three tests of the shard's search policy record more splices first | A store now becomes eager only after an excess of pieces. Each still asserts the same result, two of them against a standby as a control. |
+| `SmallEpochsKeepTheIndexOnManyThreads` runs 1,000 epochs instead of 20 | Stricter |
+| `DefersRebuild...` requires 5/4 of the usual epochs instead of 3/2 | The deferral itself fell from twice the threshold to 0.05 entries per site. A new assertion bounds the case without a deferral by the same factor. |
+| `test_idle_node_accepts_puts...` fills 100 MiB instead of 160 | The node now refuses bodies beyond its limit. It must then fall below 50 MiB instead of 144. |
+| `test_largest_reprice_requests...` sends 34,000 reprices per request instead of 100,000 | A node of 200 MiB now refuses the larger request, which the test asserts. The peak is still an expected failure. |
+| `test_small_forest_node...after_a_long_pause` expects the replica to stop | It was an expected failure. The limit of 60 MiB is now asserted, in two modes. |
+| Other memory tests | They lost their mark as expected failures and kept their limits. `test_resumed_restore_uses_a_bulk_run` needs a smaller node to become full. |
+
+### The 36 tests of 5f70cec that are gone
+
+| Tests | Replacement or reason |
+|---|---|
+| Six of `CellRankingTest` | `JobOrderTest`; see [above](#jobs-by-processor-speed) |
+| Four of `RoundPacerTest` | The interval is gone; see [above](#rounds-without-an-interval). Each has a successor in that suite. |
+| `LogTracksTheFlagsOfItsLastMap`, two of `RejoiningTest` on the force flag, `ForcedRecoveryWaitsForTheEvidenceInTheLog`, `LinkKeepsBothNamesAndReplacesNoFile` | The flag and `LinkFile` are deleted. `RepetitionChangesNoFileEvenOfACopy` and `DirectoryThatHasChangedSinceItsSummaryIsRefused` check that a plan acts once. |
+| Five of `HistoryTest` on which forced recovery replaces which | No history replaces another: `GenerationsNeitherReplaceNorSupersedeEachOtherAtAnyClock`, `ForcedRecoveryOfAnEarlierReleaseExtendsOnlyAPrefixOrTheNodesOwnFiles` |
+| `MixedLogIsRenamedOnlyIfAVoterHasItsCommittedEntries`, `test_majority_of_the_replicas_corrects...`, `test_error_names_the_member_to_force...` | The operator now chooses: `MixedLogWaitsForTheOperator`, `test_chosen_replicas_correct...`, `test_recovery_does_not_choose_between_differing_logs` |
+| Two of `test_job_with_key_of_0ef3cf4...` | That build was never released, and its support is deleted |
+| `RestoredClusterWithEmptyLostVersionsCoversOnlyItsCopiedLog` | `test_backup_without_lost_versions_covers_a_restore_at_a_low_base`, on backups that the releases wrote |
+| `AnswersLocallyOnlyWithMinVersion`, `FindsFirstAndLastArgumentOfEveryStep`, `DropCacheKeepsSyncedAndUnsyncedContents`, `DefersRebuild...`, `test_idle_node_accepts_puts...` | Renamed with the behavior that they test |
+| `PriceRegionsAbandonTheIndex...`, `RebuildLeavesThePositionIndexToTheNextJob` | The range index replaced that index: `BudgetBoundsTheWorkWhereNoListHelps`, `AbandonedSearchesMakeSmallSplicesEager`, `RebuildIndexesItsResult` |
+| `LargeDeltaIsRelayedOnlyToCells...`, `VoterThatReachesTheForestOutranks...` | `LargeDeltaIsBroadcastInStripes...`, `OneVoterThatReachesTheForestSuffices` |
+| `ValuesTellUnitsFromOrganizations` | `ValuesTellUnitsFromCounts`, which is **not as strict**, by [decision](extra-column-table.md). `km` and `m` under `unit_id` are now stored, and `North` and `South` under `unit_name` are now refused. |
+
+### The reproductions of earlier bugs
+
+Of 122 standalone scripts, 102 passed against b07a6beb and none showed its bug. The other 20 stopped in their setup.
+
+| Scripts | Cause | Result |
+|---|---|---|
+| 11 | They assume three or five voters | All pass when the nodes get that `--log-members` |
+| `min_version_read_in_partition` | A local read now needs `consistency=local` | Passes with it |
+| `nginx_name_lookup`, `backup_before_upgrade_drops_lost_versions` | They need nginx, or the program of 0.1.0 | Both pass with those |
+| `crash_after_forced_recovery`, `force_keeps_no_diverged_log`, `kill_during_diverged_rename`, `force_overrides_live_majority` | The force flag is gone | Ported as four tests of `test_generations.py` |
+| `force_reuses_versions`, `import_calls_lost_rows_stored` | The same | Ported in `test_forced_recovery.py` |
