@@ -146,11 +146,35 @@ class BackupAttempt {
     }
   }
 
+  static wire::ReplicaSet FetchReplicas(BackupClient& client, Slot slot) {
+    const Layout layout = FetchLayout(client);
+    if (std::cmp_not_equal(layout.slots_size(), slot.count())) {
+      throw CallError(
+          {wire::HISTORY_TRUNCATED, "a change of the slot count overlapped the backup"});
+    }
+    return layout.slots(static_cast<int>(slot.index()));
+  }
+
+  // A file records the name under which it was written, and that in a backup has no slot count.
+  void CommitSlotFile(TemporaryFile& file, Slot slot) {
+    const std::string name = GetBackupSlotName(slot.index());
+    const std::string source_name = FormatSlotCheckpointName(slot, layout_.founding_slot_count());
+    if (std::filesystem::path(source_name).stem() == name) return file.Commit(name);
+    if (!file.file()) throw SourceError("its checkpoint is empty");
+    CheckpointReader reader(file.file(), source_name);
+    file.Discard();  // The reader keeps it open, and the copy uses the same temporary name.
+    const CheckpointHeader header = reader.header();
+    const wire::History history = reader.history();
+    WriteCheckpoint(
+        files_, name, header, [&](const BlockSink& sink) { ScanBlocks(std::move(reader), sink); },
+        history);
+  }
+
   uint64_t DownloadSlot(BackupClient& client, Slot slot) {
     const std::string name = GetBackupSlotName(slot.index());
     const auto deadline = Clock::now() + options_.retry_timeout;
     for (wire::ReplicaSet replicas = layout_.slots(slot.index());;
-         replicas = FetchLayout(client).slots(slot.index())) {
+         replicas = FetchReplicas(client, slot)) {
       std::string causes;
       // The primary is on the critical path of every epoch, so it comes last.
       for (const NodeId node : std::views::reverse(replicas.nodes())) {
@@ -182,6 +206,7 @@ class BackupAttempt {
     wire::BackupRequest request;
     request.mutable_transfer()->set_node(node);
     request.mutable_transfer()->set_slot_index(slot.index());
+    request.mutable_transfer()->set_slot_count(slot.count());
     wire::CheckpointMessage& message = *request.mutable_transfer()->mutable_message();
     std::random_device random;
     message.set_transfer_id(std::uniform_int_distribution<uint64_t>()(random));
@@ -206,7 +231,7 @@ class BackupAttempt {
       throw SourceError(fmt::format("its version {} is below truncated_version={}", offer.version(),
                                     layout_.truncated_version()));
     }
-    file.Commit(GetBackupSlotName(slot.index()));
+    CommitSlotFile(file, slot);
   }
 
   void ReportProgress(uint64_t row_count) {

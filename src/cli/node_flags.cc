@@ -180,7 +180,7 @@ CLI::App& AddFoundingFlags(CLI::App& command, wire::ClusterSettings& settings) {
   add_setting("--log-members", &wire::ClusterSettings::set_log_member_count, 9,
               "Replicas of the log; by default one per node up to 5, and 7 from 7 nodes on");
   add_setting("--slots", &wire::ClusterSettings::set_slot_count, kMaxNodeCount,
-              "Partitions of the links; one per shard node by default");
+              "Fixes the number of partitions of the links; by default it follows the shard nodes");
   add_setting("--cells", &wire::ClusterSettings::set_cell_count, 256,
               "Forest replicas that lead a cell; by default set by --shards-per-cell");
   return group;

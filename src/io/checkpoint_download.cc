@@ -371,10 +371,7 @@ class CheckpointDownload::Attempt {
         [name = download_.name_, header = offer_->header, check_block = download_.check_block_](
             TemporaryFile& file) { VerifyCheckpoint(file, name, header, check_block); },
         [this] {
-          const std::string name = download_.is_for_comparison_
-                                       ? GetComparisonFileName(download_.name_)
-                                       : download_.name_;
-          RunOnOutput([name](TemporaryFile& file) { file.Commit(name); },
+          RunOnOutput([name = download_.output_name_](TemporaryFile& file) { file.Commit(name); },
                       [this] { Finish(offer_->header); });
         });
   }
@@ -449,6 +446,7 @@ CheckpointDownload::CheckpointDownload(Rpc& rpc, SourceSpeedTable& source_speeds
       source_speeds_(source_speeds),
       unrefused_sources_(sources.begin(), sources.end()),
       name_(std::move(name)),
+      output_name_(is_for_comparison ? GetComparisonFileName(name_) : name_),
       minimum_(minimum),
       min_free_bytes_(min_free_bytes),
       check_block_(std::move(check_block)),

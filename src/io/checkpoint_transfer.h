@@ -96,6 +96,8 @@ class CheckpointDownload {
                      bool is_for_comparison = false);
   ~CheckpointDownload();
 
+  // Stores the copy as `output_name`. Call it before control returns to the event loop.
+  void SetOutputName(std::string output_name) { output_name_ = std::move(output_name); }
   // After `timeout`, `source` counts as silent while its disk is too busy for an offer.
   void SetBusyTimeout(Address source, Duration timeout) {
     busy_deadlines_[source] = start_time_ + timeout;
@@ -119,6 +121,7 @@ class CheckpointDownload {
   std::set<Address> unrefused_sources_;
   std::map<Address, TimePoint> busy_deadlines_;
   std::string name_;
+  std::string output_name_;
   CheckpointHeader minimum_;
   uint64_t min_free_bytes_;
   BlockSink check_block_;

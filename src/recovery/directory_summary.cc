@@ -1,5 +1,7 @@
 #include <bit>
 
+#include <regex>
+
 #include "cluster/control/membership_file.h"
 #include "cluster/member/checkpointer.h"
 #include "cluster/topology/slot_table.h"
@@ -92,9 +94,10 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
 
 // Omits a damaged file.
 void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Slot slot,
-                             wire::DirectorySummary& summary) {
+                             uint32_t founding_slot_count, wire::DirectorySummary& summary) {
   try {
-    CheckpointReader reader(files.OpenFile(file_name), GetSlotCheckpointName(slot));
+    CheckpointReader reader(files.OpenFile(file_name),
+                            FormatSlotCheckpointName(slot, founding_slot_count));
     const wire::History& origin = reader.history();
     if (!origin.timelines().empty() && origin.cluster_id() != summary.history().cluster_id())
       return;
@@ -102,6 +105,7 @@ void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Sl
     while (const auto block = reader.ReadBlock()) CheckSlotBlock(slot, *block);
     wire::SlotCheckpointSummary& checkpoint = *summary.add_slot_checkpoints();
     checkpoint.set_slot(slot.index());
+    if (slot.count() != founding_slot_count) checkpoint.set_slot_count(slot.count());
     checkpoint.set_epoch(reader.header().epoch.value);
     checkpoint.set_version(reader.header().version.value);
     *checkpoint.mutable_history() = origin;
@@ -113,15 +117,18 @@ void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Sl
   }
 }
 
+// The plan may use a log with another slot count than `placement`, so the names give the slots.
 void SummarizeSlotCheckpoints(FileSystem& files, const wire::Placement& placement,
                               wire::DirectorySummary& summary) {
-  const std::vector<std::string> file_names = files.ListFiles();
-  for (const Slot slot : ListSlots(placement)) {
-    const std::string name = GetSlotCheckpointName(slot);
-    for (const std::string& file_name : file_names) {
-      if (file_name == name || IsDivergedName(file_name, name)) {
-        SummarizeSlotCheckpoint(files, file_name, slot, summary);
-      }
+  const uint32_t founding_count = GetFoundingSlotCount(placement);
+  const std::regex pattern(R"(slot-(\d{1,4})(?:-of-(\d{1,4}))?\.checkpoint.*)");
+  for (const std::string& file_name : files.ListFiles()) {
+    std::smatch match;
+    if (!std::regex_match(file_name, match, pattern)) continue;
+    const Slot slot(std::stoul(match[1]), match[2].matched ? std::stoul(match[2]) : founding_count);
+    const std::string name = FormatSlotCheckpointName(slot, founding_count);
+    if (slot.IsValid() && (file_name == name || IsDivergedName(file_name, name))) {
+      SummarizeSlotCheckpoint(files, file_name, slot, founding_count, summary);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "cluster/member/diverged_checkpoint.h"
+#include "cluster/topology/slot_table.h"
 #include "graph/check.h"
 #include "recovery/loss_evidence.h"
 
@@ -33,7 +34,10 @@ std::vector<CheckpointsByNode> FindUsableCheckpoints(const wire::StoredLogSummar
   std::vector<CheckpointsByNode> slots(log.placement().slots_size());
   for (const auto& [node, summary] : survivors) {
     for (const Checkpoint& checkpoint : summary->slot_checkpoints()) {
-      if (checkpoint.slot() >= slots.size() ||
+      const uint32_t slot_count = checkpoint.slot_count() > 0
+                                      ? checkpoint.slot_count()
+                                      : GetFoundingSlotCount(log.placement());
+      if (slot_count != slots.size() || checkpoint.slot() >= slots.size() ||
           checkpoint.version() < log.min_checkpoint_version() || !IsContinued(checkpoint, history))
         continue;
       const Checkpoint*& selected = slots[checkpoint.slot()][node];

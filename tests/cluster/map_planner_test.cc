@@ -8,6 +8,7 @@
 
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/node_admin.h"
+#include "cluster/topology/slot_resizer.h"
 #include "raft/members.h"
 
 namespace spantree {
@@ -45,13 +46,24 @@ class ClusterModel {
   }
 
   void RunStep() {
+    const int previous_slot_count = placement.slots_size();
     PlanNextMap(placement, GetHealth(), /*starts_moves=*/true);
+    for (const Slot slot : ListSlots(placement)) {
+      if (placement.slots_size() == previous_slot_count) break;
+      ASSERT_TRUE(IsSettled(FindSlotReplicas(placement, slot), ServiceKind::kShard, slot,
+                            GetHealth().get_condition));
+    }
+    // The nodes drop the replicas of a slot that has left the map.
+    std::erase_if(loaded_nodes_, [this](const auto& entry) {
+      const auto [service, slot] = entry.first;
+      return service == ServiceKind::kShard && FindSlotReplicas(placement, slot).nodes().empty();
+    });
     *placement.mutable_log_members() =
         MakeFoundingMembers(ChooseLogMembers(placement, GetHealth().get_health));
     LoadReplicas(placement.forest(), ServiceKind::kForest, Slot());
-    for (int slot = 0; slot < placement.slots_size(); ++slot) {
-      LoadReplicas(placement.slots(slot), ServiceKind::kShard, GetSlot(placement, slot));
-    }
+    VisitAssignedSlots(placement, [this](const wire::ReplicaSet& replicas, Slot slot) {
+      LoadReplicas(replicas, ServiceKind::kShard, slot);
+    });
   }
 
   void RunUntilSettled() {
@@ -90,6 +102,7 @@ class ClusterModel {
   uint64_t slot_bytes = 0;
   uint64_t forest_bytes = 0;  // Unless it is 0, the free memory follows the assigned replicas.
   std::map<NodeId, uint64_t> other_bytes;  // Memory that a node uses besides its replicas.
+  uint64_t free_disk_bytes = UINT64_MAX;
   size_t slot_load_count = 0;
   ProvenCapacity proven_capacity;
 
@@ -129,7 +142,9 @@ class ClusterModel {
                       .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
                       .memory_bytes =
                           address.service == ServiceKind::kShard ? slot_bytes : forest_bytes,
-                      .proven_capacity = proven_capacity};
+                      .proven_capacity = proven_capacity,
+                      .checkpoint_bytes = slot_bytes / 3,
+                      .free_disk_bytes = free_disk_bytes};
             }};
   }
 
@@ -176,6 +191,52 @@ TEST(MapPlannerTest, RandomResizingKeepsTheReplicasAndEndsInBalance) {
     model.RunUntilSettled();
     model.ExpectBalance();
   }
+}
+
+TEST(MapPlannerTest, AGrownClusterHasTheSlotsOfAFoundedOneAndMergesThemAgain) {
+  ClusterModel model(1, 3);
+  model.AddNodes(9);
+  model.RunUntilSettled();
+  model.ExpectBalance();
+  const wire::Placement founded = ClusterModel(1, 12).placement;
+  EXPECT_EQ(model.placement.slots_size(), founded.slots_size());
+  for (const auto role : {&NodeRoles::log, &NodeRoles::forest, &NodeRoles::shard}) {
+    EXPECT_EQ(FindNodes(model.placement, role).size(), FindNodes(founded, role).size());
+  }
+  EXPECT_EQ(model.Administer(wire::AdminRequest::REMOVE, {3, 4, 5, 6, 7, 8, 9, 10, 11}), "");
+  model.RunUntilSettled();
+  EXPECT_EQ(model.placement.slots_size(), 3);
+}
+
+TEST(MapPlannerTest, TheSettingsFixTheSlotCount) {
+  ClusterModel model(1, 3, /*zone_count=*/1, /*slot_count=*/3);
+  model.AddNodes(9);
+  model.RunUntilSettled();
+  EXPECT_EQ(model.placement.slots_size(), 3);
+}
+
+TEST(MapPlannerTest, ASplitWaitsForTheMemoryAndTheDiskSpaceOfBothSlotCounts) {
+  ClusterModel model(1, 3);
+  model.slot_bytes = kGibibyte;
+  model.AddNodes(9);
+  model.RunUntilSettled();
+  model.ExpectBalance();
+  EXPECT_EQ(model.placement.slots_size(), 3);
+  model.slot_bytes = kGibibyte / 4;
+  model.free_disk_bytes = kGibibyte / 2;
+  model.RunUntilSettled();
+  EXPECT_EQ(model.placement.slots_size(), 3);
+  model.free_disk_bytes = kGibibyte;
+  model.RunUntilSettled();
+  EXPECT_EQ(model.placement.slots_size(), 9);
+}
+
+TEST(MapPlannerTest, BeyondThirtyTwoSlotsASplitOnlyGivesEachNodeAReplica) {
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/3, /*shard_count=*/60), 32);
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/32, /*shard_count=*/100), 32);
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/32, /*shard_count=*/900), 300);
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/900, /*shard_count=*/880), 900);
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/900, /*shard_count=*/800), 800);
 }
 
 TEST(MapPlannerTest, ALargeClusterStartsInBalanceAcrossZones) {

@@ -85,8 +85,10 @@ TEST(SlotTableTest, PlannerPassesTheSlotOfEachMapEntryForAnySlotCount) {
 }
 
 TEST(AssignRolesTest, LargeForestNodesHoldSlotsOnlyIfEachCanBeAPrimary) {
-  for (const auto& [slot_count, expected_shard_count] : {std::pair(8, 8), std::pair(5, 5)}) {
+  for (const auto& [slot_count, is_count_fixed, expected_shard_count] :
+       {std::tuple(8, true, 8), std::tuple(5, true, 5), std::tuple(5, false, 8)}) {
     wire::Placement placement;
+    if (is_count_fixed) placement.mutable_settings()->set_slot_count(slot_count);
     for (NodeId node = 0; node < 8; ++node) {
       placement.add_nodes()->set_id(node);
       placement.mutable_nodes()->rbegin()->set_core_count(8);

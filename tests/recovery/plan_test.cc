@@ -13,7 +13,7 @@ class PlanTest : public RecoveryFixture {
  protected:
   // Each epoch has one update. Returns the file's name.
   std::string WriteSlotCheckpoint(NodeId node, uint32_t slot_index, uint64_t version) {
-    const std::string name = GetSlotCheckpointName(Slot(slot_index, /*count=*/3));
+    const std::string name = fmt::format("slot-{}.checkpoint", slot_index);
     WriteCheckpoint(
         *GetDisk(node).OpenDirectory(ServiceKind::kShard), name, {Epoch(version), Version(version)},
         [](const BlockSink&) {}, cluster.ReadSummary(node).history());

@@ -89,9 +89,10 @@ TEST(ScrubTest, IdleSlotRewritesAMissingOutdatedOrForeignCheckpoint) {
   const Version version = scenario.CommitRandomRequests(5);
   scenario.WaitUntilTruncated(version);
   const auto files = scenario.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard);
-  const std::string name = GetSlotCheckpointName(Slot(0, 2));
+  const std::string name = GetSlotCheckpointName(scenario.cluster().GetPlacement(), Slot(0, 2));
   const auto replace_file = [&](Slot source, Version file_version) {
-    const auto reader = CheckpointReader::Open(*files, GetSlotCheckpointName(source));
+    const auto reader = CheckpointReader::Open(
+        *files, GetSlotCheckpointName(scenario.cluster().GetPlacement(), source));
     const auto copy_blocks = [&](const BlockSink& sink) {
       while (const auto block = reader->ReadBlock()) sink(*block);
     };

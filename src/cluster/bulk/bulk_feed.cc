@@ -35,7 +35,14 @@ wire::RunUpdatesReply BulkFeed::GetUpdates(Slot slot, Version after_version) con
   auto partition = std::ranges::upper_bound(partitions_, after_version, {}, &Partition::version);
   for (; partition != partitions_.end() && reply.updates().size() < kMaxReplyBytes; ++partition) {
     reply.set_version(partition->version.value);
-    reply.mutable_updates()->append(partition->slot_updates[slot.index()]);
+    for (const Slot source : ListOverlappingSlots(slot, slot_count_)) {
+      const std::string& updates = partition->slot_updates[source.index()];
+      if (source == slot) {
+        reply.mutable_updates()->append(updates);
+      } else {
+        AppendUpdatesOfSlot(updates, slot, *reply.mutable_updates());
+      }
+    }
   }
   return reply;
 }

@@ -34,13 +34,14 @@ double GetUsableMarginBytes(const wire::NodeInfo& node, bool is_leaving) {
 std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
                                             double extra_forest_bytes) {
   std::map<NodeId, double> bytes_per_put;
-  VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {
-    for (const NodeId node : replicas.nodes()) {
-      bytes_per_put[node] += service == ServiceKind::kForest
-                                 ? 2.0 * kMemoryBytesPerNewSite + extra_forest_bytes
-                                 : 1.0 * kMemoryBytesPerLink / placement.slots_size();
-    }
-  });
+  VisitReplicaSets(
+      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+        for (const NodeId node : replicas.nodes()) {
+          bytes_per_put[node] += service == ServiceKind::kForest
+                                     ? 2.0 * kMemoryBytesPerNewSite + extra_forest_bytes
+                                     : 1.0 * kMemoryBytesPerLink / slot.count();
+        }
+      });
   return bytes_per_put;
 }
 
@@ -68,20 +69,20 @@ std::set<NodeId> FindSmallForestNodes(const wire::Placement& placement) {
 }
 
 // Calls `visit(node, state, report)` for each replica that has reported an accounted version.
-// Returns true if that has returned true for a replica of the forest and of each slot.
+// Returns true if that has returned true for a replica of the forest and of each active slot.
 template <class Visitor>
 bool VisitAccountedReplicas(const ReportTable& reports, Visitor visit) {
   bool is_complete = true;
-  VisitReplicaSets(
-      reports.placement(), [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
-        bool has_report = false;
-        for (const NodeId node : replicas.nodes()) {
-          const wire::ReplicaReport* report = reports.FindReport({node, service}, slot);
-          if (report == nullptr || !report->has_accounted_version()) continue;
-          has_report |= visit(node, reports.services().at({node, service}), *report);
-        }
-        is_complete &= has_report;
-      });
+  VisitReplicaSets(reports.placement(), [&](const wire::ReplicaSet& replicas, ServiceKind service,
+                                            Slot slot) {
+    bool has_report = service == ServiceKind::kShard && !IsActiveSlot(reports.placement(), slot);
+    for (const NodeId node : replicas.nodes()) {
+      const wire::ReplicaReport* report = reports.FindReport({node, service}, slot);
+      if (report == nullptr || !report->has_accounted_version()) continue;
+      has_report |= visit(node, reports.services().at({node, service}), *report);
+    }
+    is_complete &= has_report;
+  });
   return is_complete;
 }
 

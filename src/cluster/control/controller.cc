@@ -38,6 +38,13 @@ const wire::ReplicaSet& GetReplicaSet(const wire::Placement& placement, ServiceK
   return service == ServiceKind::kForest ? placement.forest() : FindSlotReplicas(placement, slot);
 }
 
+uint64_t GetFreeDiskBytes(const wire::ServiceReport& report, const ClusterOptions& options) {
+  const auto metric = std::ranges::find(report.metrics(), "free_disk_bytes", &wire::Metric::name);
+  if (metric == report.metrics().end()) return UINT64_MAX;
+  const uint64_t byte_count = metric->value();
+  return byte_count - std::min(byte_count, options.log.min_free_disk_bytes);
+}
+
 }  // namespace
 
 Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
@@ -151,7 +158,8 @@ void Controller::RunPeriodicTasks() {
   }
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
-  reports_.UpdateProvenCapacities();
+  // A capacity counts slots of one size.
+  if (!IsChangingSlotCount(reports_.placement())) reports_.UpdateProvenCapacities();
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
   UpdateLeavingNodes();
@@ -403,7 +411,10 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
                             reports_.HasTimedOut(state, context_.options.timeouts.GetJobTimeout())),
           .apply_ns_per_change = report != nullptr ? report->apply_ns_per_change() : 0,
           .timer_lateness = context_.failure_monitor.GetTimerLateness(address.node),
-          .proven_capacity = reports_.GetProvenCapacity(address)};
+          .proven_capacity = reports_.GetProvenCapacity(address),
+          .checkpoint_bytes = report != nullptr ? report->checkpoint_bytes() : 0,
+          .free_disk_bytes =
+              slot == Slot() ? GetFreeDiskBytes(state.report, context_.options) : UINT64_MAX};
 }
 
 }  // namespace spantree

@@ -160,6 +160,10 @@ Controller::Health Controller::ComputeHealth() const {
   const uint64_t min_slot_version = log_.GetStatus().min_slot_version.value;
   const auto check_replicas = [&](const wire::ReplicaSet& replicas, ServiceKind service,
                                   Slot slot) {
+    if (service == ServiceKind::kShard && !IsActiveSlot(reports_.placement(), slot)) {
+      health.is_healthy = false;  // As during a move, replicas are loading or about to be dropped.
+      return;
+    }
     int serving_count = 0;
     for (const NodeId node : replicas.nodes()) {
       const bool is_replica_serving =

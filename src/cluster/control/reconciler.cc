@@ -47,6 +47,20 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
             fmt::join(to.nodes(), " "));
   };
   log_move("the forest", current.forest(), next.forest());
+  if (current.slots_size() != next.slots_size()) {
+    return LogInfo(runtime, "the slot count changes from {} to {}", current.slots_size(),
+                   next.slots_size());
+  }
+  if (current.next_slots_size() != next.next_slots_size()) {
+    if (next.next_slots().empty()) {
+      LogWarning(runtime,
+                 "the change to {} slots is cancelled, because a node has failed, is full or has "
+                 "changed its role",
+                 current.next_slots_size());
+    } else {
+      LogInfo(runtime, "loading {} slots to replace {}", next.next_slots_size(), next.slots_size());
+    }
+  }
   for (int slot = 0; slot < current.slots_size(); ++slot) {
     log_move(fmt::format("slot {}", slot), current.slots(slot), next.slots(slot));
   }

@@ -43,8 +43,9 @@ void ForestRebuild::DownloadSlot() {
   }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(),
-      GetAddresses(member_.placement().slots(static_cast<int>(slot_.index())), ServiceKind::kShard),
-      GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
+      GetAddresses(FindSlotReplicas(member_.placement(), slot_), ServiceKind::kShard),
+      GetSlotCheckpointName(member_.placement(), slot_),
+      CheckpointHeader{Epoch(0), bounds_.truncated_version},
       GetCheckpointMarginBytes(member_.options()), std::bind_front(CheckSlotBlock, slot_),
       [this](const Result<CheckpointHeader>& header) {
         if (!header) return FinishRebuild(header.error());
@@ -62,9 +63,9 @@ void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
   const bool is_last_slot = slot_.index() + 1 == slot_.count();
   RunDiskTask<std::unique_ptr<Forest>>(
       member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(), name = GetSlotCheckpointName(slot_),
-       slot = slot_, builder = builder_, updates = *updates, is_last_slot,
-       has_checkpoint = !HasWholeLog(), bounds = bounds_] {
+      [&files = member_.runtime().GetFileSystem(),
+       name = GetSlotCheckpointName(member_.placement(), slot_), slot = slot_, builder = builder_,
+       updates = *updates, is_last_slot, has_checkpoint = !HasWholeLog(), bounds = bounds_] {
         const auto reader = has_checkpoint ? CheckpointReader::Open(files, name) : nullptr;
         if (has_checkpoint && !reader) throw IoError(fmt::format("{} became obsolete", name));
         ReplaySlot(reader.get(), slot, *updates, std::bind_front(&TreeBuilder::AddLinks, builder));

@@ -126,6 +126,10 @@ void WorkDispatcher::StartAttempt() {
   pollers_.StartAttempt();
   std::map<Slot, NodeId> primaries = pollers_.ListPrimaries();
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
+  // The members of a merge are disjoint.
+  std::erase_if(primaries, [this](const auto& entry) {
+    return entry.first.count() != context_.topology.slots.size();
+  });
   const uint64_t cut_count = state_.forwarder->attempt()->cuts.links.size();
   merge_plan_ = {primaries, cut_count / context_.options.cuts_per_merge_member};
   if (merge_plan_.EstimateSavedLinks(cut_count) < context_.options.min_merge_saving_links) {

@@ -6,16 +6,17 @@
 namespace spantree {
 
 const std::string& UpdatePartition::GetEncodedUpdates(Slot slot) {
-  if (slot_updates_.empty()) {
+  std::vector<std::string>& slot_updates = updates_by_slot_count_[slot.count()];
+  if (slot_updates.empty()) {
     size_t byte_count = 0;
     for (const auto& record : updates_.records) byte_count += record->encoded_updates.size();
-    slot_updates_.resize(slot.count());
-    for (std::string& encoded : slot_updates_) encoded.reserve(byte_count * 9 / 8 / slot.count());
+    slot_updates.resize(slot.count());
+    for (std::string& encoded : slot_updates) encoded.reserve(byte_count * 9 / 8 / slot.count());
     for (const auto& record : updates_.records) {
-      AppendUpdatesBySlot(record->encoded_updates, slot_updates_);
+      AppendUpdatesBySlot(record->encoded_updates, slot_updates);
     }
   }
-  return slot_updates_.at(slot.index());
+  return slot_updates.at(slot.index());
 }
 
 wire::Message WorkOrder::BuildReply() && {

@@ -11,12 +11,12 @@ class UpdatePartition {
  public:
   explicit UpdatePartition(UpdateRange updates) : updates_(std::move(updates)) {}
 
-  // The first call divides all updates.
+  // The first call for a slot count divides all updates.
   const std::string& GetEncodedUpdates(Slot slot);
 
  private:
   const UpdateRange updates_;
-  std::vector<std::string> slot_updates_;
+  std::map<uint32_t, std::vector<std::string>> updates_by_slot_count_;
 };
 
 struct WorkOrder {

@@ -25,6 +25,7 @@ void ReadLayout(Member& member, Callback<wire::BackupReply> callback) {
     layout.set_forced_recovery_count(bounds.forced_recovery_count);
     *layout.mutable_lost_versions() = bounds.lost_versions.EncodeRanges();
     *layout.mutable_slots() = member.placement().slots();
+    layout.set_founding_slot_count(member.placement().founding_slot_count());
   };
   member.log().ReadBounds(FillReply<LogBounds>(std::move(callback), fill));
 }
@@ -98,12 +99,20 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   if (FindNode(member.placement(), transfer.node()) == nullptr) {
     return handle_reply(Error{wire::NOT_FOUND, fmt::format("node {} is unknown", transfer.node())});
   }
+  if (transfer.slot_count() == 0 &&
+      GetFoundingSlotCount(member.placement()) != member.slot_count()) {
+    return callback(Error{wire::INVALID_ARGUMENT,
+                          "the cluster has changed its slot count, which this client cannot "
+                          "follow; take the backup with the program of the nodes"});
+  }
+  const uint32_t slot_count =
+      transfer.slot_count() > 0 ? transfer.slot_count() : member.slot_count();
+  const std::string name =
+      GetSlotCheckpointName(member.placement(), Slot(transfer.slot_index(), slot_count));
   const Address source{transfer.node(), ServiceKind::kShard};
   wire::Message message;
   wire::CheckpointMessage& request = *message.mutable_checkpoint() = transfer.message();
-  if (request.has_open())
-    request.mutable_open()->set_name(
-        GetSlotCheckpointName(GetSlot(member.placement(), transfer.slot_index())));
+  if (request.has_open()) request.mutable_open()->set_name(name);
   if (!request.has_close()) {
     return member.rpc().Call(source, std::move(message), member.timeouts().GetBackupBlockTimeout(),
                              handle_reply);

@@ -2,6 +2,7 @@
 
 #include "cluster/member/checkpoint_comparison.h"
 #include "cluster/member/diverged_checkpoint.h"
+#include "cluster/member/slot_assembly.h"
 #include "io/disk_task.h"
 #include "io/diverged_file.h"
 #include "io/logging.h"
@@ -131,10 +132,6 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
          IsInHistory(context.witness, checkpoint);
 }
 
-std::string GetSlotCheckpointName(Slot slot) {
-  return fmt::format("slot-{}.checkpoint", slot.index());
-}
-
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names, const Witness& witness) {
   for (const std::string& name : file_system.ListFiles()) {
@@ -188,6 +185,7 @@ void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
   lifetime_.Renew();
   download_.reset();
   comparison_.reset();
+  assembly_.reset();
   is_writing_ = false;
   Claim({});
   member_.log().ReadBounds(lifetime_.Guard([this, callback](const Result<LogBounds>& bounds) {
@@ -262,7 +260,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
       GetAddresses(slot_ ? FindSlotReplicas(placement, *slot_) : placement.forest(), self.service);
   const std::vector<Address> assigned_peers = peers;
   // Only the assigned replicas take part in a comparison.
-  if (slot_ && !comparison_cause && not_found_count_ > 0) {
+  if (slot_ && IsActiveSlot(placement, *slot_) && !comparison_cause && not_found_count_ > 0) {
     AddUnassignedSources(placement, not_found_count_ - 1, peers);
   }
   std::erase(peers, self);
@@ -288,6 +286,10 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
+        if (is_not_found && slot_ &&
+            std::cmp_equal(slot_->count(), member_.placement().next_slots_size())) {
+          return AssembleSlot(bounds, callback);
+        }
         if (comparison_cause && is_not_found) {
           return CompareLocalFile(*comparison_cause, peers, bounds, callback);
         }
@@ -301,6 +303,21 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     if (slot_ && std::ranges::count(assigned_peers, peer) == 0)
       download_->SetBusyTimeout(peer, busy_timeout);
   }
+}
+
+void Checkpointer::AssembleSlot(const LogBounds& bounds, Callback<RecoveryPoint> callback) {
+  assembly_ = std::make_unique<SlotAssembly>(
+      member_, *slot_, GetMinimumHeader(bounds),
+      [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
+        if (!header) {
+          // The report of the failure cancels the resize.
+          if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
+          return callback(header.error());
+        }
+        LogInfo(member_.runtime(), "assembled {} at version {}", name_, header->version);
+        local_retry_time_.reset();
+        FindRecoveryPoint(callback);
+      });
 }
 
 void Checkpointer::CompareLocalFile(ComparisonCause cause, std::vector<Address> peers,
@@ -445,7 +462,8 @@ void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
   report.set_checkpoint_epoch(claim_.epoch.value);
   report.set_checkpoint_bytes(std::max(estimated_bytes_, stored_bytes_));
   report.set_disk_bytes(stored_bytes_ + (is_writing_ ? written_bytes_->load() : 0));
-  report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0));
+  report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0) +
+                            (assembly_ ? assembly_->GetProgressCount() : 0));
   if (!wait_reason_.empty()) report.set_wait_reason(wait_reason_);
   if (failure_time_) report.set_stall_ms((member_.runtime().GetTime() - *failure_time_) / 1ms + 1);
 }

@@ -14,8 +14,6 @@
 namespace spantree {
 
 inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
-// The name has only the index of `slot`, since a cluster never changes its slot count.
-std::string GetSlotCheckpointName(Slot slot);
 
 // Thread-safe. A file that needs a CheckpointComparison is offered only for one.
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
@@ -45,6 +43,7 @@ struct RecoveryPoint {
 
 class CheckpointComparison;
 enum class ComparisonCause : uint8_t;
+class SlotAssembly;
 
 class Checkpointer {
  public:
@@ -81,6 +80,7 @@ class Checkpointer {
                 std::optional<ComparisonCause> comparison_cause = std::nullopt);
   void CompareLocalFile(ComparisonCause cause, std::vector<Address> peers, const LogBounds& bounds,
                         Callback<RecoveryPoint> callback);
+  void AssembleSlot(const LogBounds& bounds, Callback<RecoveryPoint> callback);
   CheckpointHeader GetMinimumHeader(const LogBounds& bounds) const;
   void Claim(const CheckpointHeader& header);
   void StartScrub();
@@ -109,6 +109,7 @@ class Checkpointer {
   size_t not_found_count_ = 0;  // Downloads that found no source since ClaimRecoveryPoint.
   std::unique_ptr<CheckpointDownload> download_;
   std::unique_ptr<CheckpointComparison> comparison_;
+  std::unique_ptr<SlotAssembly> assembly_;
   std::string wait_reason_;           // Of the last failed comparison, until a checkpoint is found.
   std::optional<Scrubber> scrubber_;  // Of the claimed file.
   Scrubber::Step scrub_step_;

@@ -302,11 +302,10 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   truncated_version_ = truncated_version;
   std::set<std::string> assigned_names;
   if (FindReplica(placement_->forest(), node())) assigned_names.emplace(kForestCheckpointName);
-  for (const Slot slot : slots_) {
-    if (FindReplica(FindSlotReplicas(*placement_, slot), node())) {
-      assigned_names.insert(GetSlotCheckpointName(slot));
-    }
-  }
+  VisitAssignedSlots(*placement_, [&](const wire::ReplicaSet& replicas, Slot slot) {
+    if (FindReplica(replicas, node()))
+      assigned_names.insert(GetSlotCheckpointName(*placement_, slot));
+  });
   runtime().RunInBackground(
       Lane::kBulkDisk,
       [&files = runtime().GetFileSystem(), truncated_version, assigned_names,

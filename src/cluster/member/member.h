@@ -57,7 +57,7 @@ class Member : public Service {
   const wire::Placement& placement() const { return *placement_; }
   const CellLayout& layout() const { return layout_; }
   uint32_t slot_count() const { return placement_->slots_size(); }
-  // All slots, in ascending order.
+  // The active slots, in ascending order.
   const std::vector<Slot>& slots() const { return slots_; }
 
   // Returns a history that contains this service's state, or nullopt if the node has left that.

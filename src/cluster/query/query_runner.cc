@@ -127,7 +127,12 @@ void QueryRunner::PinSlots(std::vector<Slot> slots, bool uses_all_replicas,
                                 uses_all_replicas || attempt_count_ > 1};
   StartCall(std::move(request), std::move(slots), options,
             [this, on_pinned = std::move(on_pinned)](Result<SlotCallResult> result) {
-              if (!result) return CompleteQuery(result.error());
+              if (!result) {
+                const bool has_new_slot_count =
+                    context_.node.map.GetPlacement()->slots_size() != placement_->slots_size();
+                return has_new_slot_count ? RetryQuery(result.error())
+                                          : CompleteQuery(result.error());
+              }
               for (const wire::SlotReply::Replica& replica : result->replicas) {
                 min_version_ = std::max(min_version_, Version(replica.snapshot().version()));
                 pinned_replicas_.push_back(replica);

@@ -52,18 +52,19 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   const auto find_index = [this](Slot slot) {
     return FindReplica(FindSlotReplicas(placement(), slot), node());
   };
+  previous_slot_count_ = std::exchange(active_slot_count_, slot_count());
+  std::erase_if(replicas_, [&](const auto& entry) { return !find_index(entry.first); });
   slot_order_.clear();
-  for (const Slot slot : slots()) {
-    if (!find_index(slot)) {
-      replicas_.erase(slot);
-      continue;
-    }
+  VisitAssignedSlots(placement(), [&](const wire::ReplicaSet& replicas, Slot slot) {
+    if (!FindReplica(replicas, node())) return;
     slot_order_.push_back(slot);
     if (!replicas_.contains(slot)) {
       replicas_[slot] = std::make_unique<SlotReplica>(*this, load_sources_, load_order_, slot);
     }
-  }
-  std::ranges::stable_sort(slot_order_, {}, find_index);
+  });
+  std::ranges::stable_sort(slot_order_, {}, [&](Slot slot) {
+    return std::pair(!IsActiveSlot(placement(), slot), find_index(slot));
+  });
   cells_.ProbeHomeCell();
   load_sources_.ProbeHomeCell();
 }
@@ -73,8 +74,12 @@ void ShardService::PollCell(bool has_missed_broadcast) {
   wire::WorkRequest& request = *message.mutable_cluster()->mutable_work_request();
   for (const Slot slot : slot_order_) replicas_.at(slot)->AddState(request);
   for (wire::WorkRequest::Slot& state : *request.mutable_slots()) {
+    const Slot slot(state.slot());
+    // A retired slot keeps its primary for one report, by when the other nodes have the new map.
+    const bool has_primary =
+        IsActiveSlot(placement(), slot) || slot.count() == previous_slot_count_;
     const std::optional<size_t> index =
-        FindReplica(FindSlotReplicas(placement(), Slot(state.slot())), node());
+        has_primary ? FindReplica(FindSlotReplicas(placement(), slot), node()) : std::nullopt;
     state.set_is_secondary(index != 0);
     state.set_is_eager(index == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
                        mean_search_duration_ < kMaxEagerSearchDuration);

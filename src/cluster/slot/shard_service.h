@@ -36,7 +36,9 @@ class ShardService : public Member {
   CellSelector load_sources_;
   LoadOrder load_order_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
-  std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
+  std::vector<Slot> slot_order_;      // The primary first, so that each slot has an early result.
+  uint32_t active_slot_count_ = 0;    // As of the last report.
+  uint32_t previous_slot_count_ = 0;  // As of the report before that.
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime()};
   CriticalPath work_path_;      // From the last work reply to the start of RunWork.

@@ -17,7 +17,7 @@ SlotReplica::SlotReplica(Member& member, CellSelector& cells, const LoadOrder& l
       cells_(cells),
       load_order_(load_order),
       slot_(slot),
-      checkpointer_(member, GetSlotCheckpointName(slot), slot),
+      checkpointer_(member, GetSlotCheckpointName(member.placement(), slot), slot),
       stager_(member, cells, slot) {
   CreateLoader(Version(0)).LoadCheckpoint();
 }

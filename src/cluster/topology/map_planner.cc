@@ -8,6 +8,7 @@
 #include "cluster/topology/job_order.h"
 #include "cluster/topology/rebalancer.h"
 #include "cluster/topology/sizing.h"
+#include "cluster/topology/slot_resizer.h"
 #include "graph/check.h"
 #include "raft/members.h"
 
@@ -27,42 +28,13 @@ constexpr double kMinRemainingBytes = kMaxRequestMemoryBytes + (96 << 20);
 // A node gains the forest only up to this part of that size, so that the role does not alternate.
 constexpr double kGainFraction = 3.0 / 4;
 
-void AssignHomeNodes(wire::Placement& placement) {
-  *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
-  for (wire::ReplicaSet& replicas : *placement.mutable_slots()) {
-    *replicas.mutable_nodes() = replicas.home_nodes();
-  }
-}
-
-// Slot i starts on the shard nodes of rank i, i + 1 and i + 2, which are in different cells.
-void CreateSlots(wire::Placement& placement) {
-  const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
-  const size_t slot_count = placement.settings().slot_count();
-  for (size_t slot = 0; slot < (slot_count > 0 ? slot_count : shards.size()); ++slot) {
-    wire::ReplicaSet& replicas = *placement.add_slots();
-    for (size_t index = 0; index < std::min(kReplicaCount, shards.size()); ++index) {
-      replicas.add_home_nodes(shards[(slot + index) % shards.size()]);
-    }
-  }
-  // The slots are empty, so the moves that the zones require complete at once.
-  const auto get_condition = [](Address, Slot) {
-    return ReplicaCondition{.is_healthy = true, .has_replica = true};
-  };
-  const auto has_moved = [](const wire::ReplicaSet& replicas) {
-    return !std::ranges::equal(replicas.nodes(), replicas.home_nodes());
-  };
-  while (std::ranges::any_of(placement.slots(), has_moved)) {
-    AssignHomeNodes(placement);
-    RebalanceSlots(placement, get_condition, SIZE_MAX);
-  }
-}
-
 bool IsReferenced(const wire::Placement& placement, NodeId node) {
-  const auto contains_node = [node](const wire::ReplicaSet& replicas) {
-    return FindReplica(replicas, node) || std::ranges::count(replicas.home_nodes(), node) > 0;
-  };
-  return IsLogMember(placement.log_members(), node) || contains_node(placement.forest()) ||
-         std::ranges::any_of(placement.slots(), contains_node);
+  bool is_referenced = IsLogMember(placement.log_members(), node);
+  VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind, Slot) {
+    is_referenced |=
+        FindReplica(replicas, node) || std::ranges::count(replicas.home_nodes(), node) > 0;
+  });
+  return is_referenced;
 }
 
 void RemoveDrainedNodes(wire::Placement& placement) {
@@ -142,7 +114,10 @@ void InitializePlacement(wire::Placement& placement) {
   for (const NodeId node : FindNodes(placement, &NodeRoles::forest)) {
     placement.mutable_forest()->add_home_nodes(node);
   }
-  CreateSlots(placement);
+  *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
+  const uint32_t slot_count = placement.settings().slot_count();
+  *placement.mutable_slots() = PlaceSlots(
+      placement, slot_count > 0 ? slot_count : FindNodes(placement, &NodeRoles::shard).size());
 }
 
 void AdmitNode(wire::Placement& placement, const wire::NodeInfo& node) {
@@ -254,11 +229,17 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
 
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
   PlanRoles(placement, health);
+  CancelObstructedResize(placement, health.get_condition);
   if (starts_moves) {
+    const int max_loading_count = std::max(
+        kMinConcurrentMoves,
+        std::max(placement.slots_size(), placement.next_slots_size()) / kSlotsPerConcurrentMove);
     RebalanceForest(placement, health.get_condition);
-    RebalanceSlots(placement, health.get_condition,
-                   std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
-    UnblockRoleExchange(placement, health.get_condition);
+    // The next slots are placed in balance, so the active ones move only to free memory for them.
+    if (!AdvanceResize(placement, health.get_condition, max_loading_count)) {
+      RebalanceSlots(placement, health.get_condition, max_loading_count);
+      UnblockRoleExchange(placement, health.get_condition);
+    }
     RemoveDrainedNodes(placement);
   }
   ReassignFaultyJobs(placement, health.options, health.get_condition);

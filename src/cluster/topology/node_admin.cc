@@ -59,7 +59,8 @@ bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& hea
   wire::Placement next = placement;
   PlanNextMap(next, health, /*starts_moves=*/true);
   return IsSettled(placement.forest(), ServiceKind::kForest, Slot(), health.get_condition) &&
-         HasAllHomeNodes(placement) && placement.log_members().target().empty() &&
+         HasAllHomeNodes(placement) && !IsChangingSlotCount(placement) &&
+         placement.log_members().target().empty() &&
          GetLogMembers(placement) == FindNodes(placement, &NodeRoles::log) &&
          next.SerializeAsString() == placement.SerializeAsString();
 }

@@ -107,7 +107,9 @@ bool IsServiceActive(const wire::Placement& placement, Address service) {
       // A shard node substitutes for a failed forest replica.
       return roles.forest || roles.shard || has_replica(placement.forest());
     case ServiceKind::kShard:
-      return roles.shard || std::ranges::any_of(placement.slots(), has_replica);
+      return roles.shard || std::ranges::any_of(placement.slots(), has_replica) ||
+             std::ranges::any_of(placement.next_slots(), has_replica) ||
+             std::ranges::any_of(placement.retired_slots(), has_replica);
     case ServiceKind::kGateway:
     case ServiceKind::kQuery:
     case ServiceKind::kMonitor:

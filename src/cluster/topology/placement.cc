@@ -79,12 +79,6 @@ std::vector<uint64_t> SumUnloadedBytesByNode(const wire::Placement& placement,
   return unloaded_bytes;
 }
 
-// What a substitute must keep free, for its caches and for puts. Otherwise the repair would make it
-// full, which refuses all puts at once. A home node gets its replica back without it.
-uint64_t GetHeadroomBytes(const wire::NodeInfo& node) {
-  return std::min(node.memory_bytes() / 10, kMaxRequestMemoryBytes);
-}
-
 }  // namespace
 
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node) {
@@ -112,6 +106,7 @@ std::optional<std::string> DescribeMissingReplica(const wire::Placement& placeme
   std::optional<std::string> description;
   VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind kind, Slot slot) {
     if (description || kind != service.service) return;
+    if (!is_forest && !IsActiveSlot(placement, slot)) return;
     const auto describe = [&](std::string_view state) {
       description = fmt::format(
           "{} {}", is_forest ? "the forest" : fmt::format("slot {}", slot.index()), state);
@@ -223,6 +218,12 @@ uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, 
       min_loaded_bytes = std::min(min_loaded_bytes, condition.memory_bytes);
   }
   return std::min(max_bytes, min_loaded_bytes);
+}
+
+// Otherwise a repair would make a substitute full, which refuses all puts at once. A home node gets
+// its replica back without it.
+uint64_t GetHeadroomBytes(const wire::NodeInfo& node) {
+  return std::min(node.memory_bytes() / 10, kMaxRequestMemoryBytes);
 }
 
 uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,

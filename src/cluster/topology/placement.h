@@ -14,13 +14,13 @@ namespace spantree {
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
 
-// Calls `visit(replicas, service, slot)` for the forest, as Slot(), and for each slot.
+// Calls `visit(replicas, service, slot)` for the forest, as Slot(), and for each assigned slot.
 template <class Visitor>
 void VisitReplicaSets(const wire::Placement& placement, Visitor visit) {
   visit(placement.forest(), ServiceKind::kForest, Slot());
-  for (int index = 0; index < placement.slots_size(); ++index) {
-    visit(placement.slots(index), ServiceKind::kShard, GetSlot(placement, index));
-  }
+  VisitAssignedSlots(placement, [&](const wire::ReplicaSet& replicas, Slot slot) {
+    visit(replicas, ServiceKind::kShard, slot);
+  });
 }
 
 // False while the forest or a slot has fewer home nodes than kReplicaCount and than its role has
@@ -77,6 +77,9 @@ struct ReplicaCondition {
   uint64_t apply_ns_per_change = 0;  // Of a forest replica; 0 if unknown.
   Duration timer_lateness{};         // Of the node; see FailureMonitor.
   ProvenCapacity proven_capacity;    // For the node's memory limit.
+  uint64_t checkpoint_bytes = 0;     // Of the replica.
+  // Above the log's margin. Only for Slot(), and unlimited if the service has no replica.
+  uint64_t free_disk_bytes = UINT64_MAX;
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
@@ -95,6 +98,8 @@ uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,
 // The sum of GetReplicaBytes over the slots that are assigned to each node, indexed by NodeId.
 std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
                                          const ConditionSource& get_condition);
+// The free memory that a node must keep beside a further replica, for its caches and for puts.
+uint64_t GetHeadroomBytes(const wire::NodeInfo& node);
 // True if exactly the home nodes are assigned, and all of them have the replica.
 bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);

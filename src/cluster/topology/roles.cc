@@ -202,7 +202,7 @@ void SelectShardsOfFurtherZones(std::vector<Candidate>& candidates) {
   }
 }
 
-// `slot_count` is 0 for a new cluster, which gets a slot per shard node.
+// `slot_count` is 0 if the slots follow the shard nodes.
 size_t GetMinShardCount(const std::vector<Candidate>& candidates, size_t slot_count) {
   const auto is_large = [](const Candidate& each) {
     return each.node->core_count() >= kLargeNodeCoreCount;
@@ -217,7 +217,7 @@ size_t GetMinShardCount(const std::vector<Candidate>& candidates, size_t slot_co
   return slot_count == 0 ? count : std::max(kReplicaCount, std::min(count, slot_count));
 }
 
-void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
+void SelectShards(std::vector<Candidate>& candidates, size_t slot_count, bool is_count_fixed) {
   for (Candidate& each : candidates) {
     if (each.IsFixed()) continue;
     each.roles.shard = (!each.roles.forest || candidates.size() < kMinNodesForSeparateForest) &&
@@ -229,8 +229,8 @@ void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
   const size_t available_count = std::ranges::count_if(candidates, [](const Candidate& each) {
     return each.roles.shard || (each.previous_roles.shard && !each.roles.forest);
   });
-  const size_t count =
-      std::max(GetMinShardCount(candidates, slot_count), std::min(slot_count, available_count));
+  const size_t count = std::max(GetMinShardCount(candidates, is_count_fixed ? slot_count : 0),
+                                std::min(slot_count, available_count));
   SelectNodes(candidates, &NodeRoles::shard, count, [](const Candidate& each) {
     return std::tuple(each.roles.forest, !each.previous_roles.shard, each.zone->selected_count);
   });
@@ -256,7 +256,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health,
   }
   SelectForests(candidates, placement, can_hold_forest);
   SelectLogNodes(candidates, GetLogMemberCount(placement, get_health));
-  SelectShards(candidates, placement.slots_size());
+  SelectShards(candidates, placement.slots_size(), placement.settings().slot_count() > 0);
   for (const Candidate& candidate : candidates) SetRoles(*candidate.node, candidate.roles);
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/topology/slot_table.h"
 
 #include "cluster/topology/node_table.h"
+#include "io/slot_checkpoint.h"
 
 namespace spantree {
 
@@ -17,9 +18,17 @@ std::vector<Slot> ListSlots(const wire::Placement& placement) {
 }
 
 const wire::ReplicaSet& FindSlotReplicas(const wire::Placement& placement, Slot slot) {
-  const bool is_listed = slot.IsValid() && slot == GetSlot(placement, slot.index());
-  return is_listed ? placement.slots(static_cast<int>(slot.index()))
-                   : wire::ReplicaSet::default_instance();
+  for (const auto* sets :
+       {&placement.slots(), &placement.next_slots(), &placement.retired_slots()}) {
+    if (slot.IsValid() && std::cmp_equal(slot.count(), sets->size())) {
+      return sets->Get(static_cast<int>(slot.index()));
+    }
+  }
+  return wire::ReplicaSet::default_instance();
+}
+
+std::string GetSlotCheckpointName(const wire::Placement& placement, Slot slot) {
+  return FormatSlotCheckpointName(slot, GetFoundingSlotCount(placement));
 }
 
 }  // namespace spantree

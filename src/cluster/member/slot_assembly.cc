@@ -1,0 +1,120 @@
+#include "cluster/member/slot_assembly.h"
+
+#include "cluster/member/checkpointer.h"
+#include "io/disk_task.h"
+#include "io/slot_checkpoint.h"
+#include "io/temporary_file.h"
+
+namespace spantree {
+
+SlotAssembly::SlotAssembly(Member& member, Slot slot, CheckpointHeader minimum,
+                           Callback<CheckpointHeader> callback)
+    : member_(member), slot_(slot), minimum_(minimum), callback_(std::move(callback)) {
+  for (const Slot source : ListOverlappingSlots(slot, member.slot_count())) {
+    const std::string name = GetSlotCheckpointName(member.placement(), source);
+    // With this suffix, the next start removes the copy after a crash.
+    sources_.push_back(
+        {source, name,
+         fmt::format("{}.{:016x}{}", name, member.runtime().GetRandom(), TemporaryFile::kSuffix)});
+  }
+  DownloadSource(0);
+}
+
+SlotAssembly::~SlotAssembly() {
+  download_.reset();
+  RunDiskTask<std::monostate>(
+      member_.runtime(), wire::INTERNAL,
+      [&files = member_.runtime().GetFileSystem(), sources = std::move(sources_)] {
+        for (const Source& source : sources) {
+          if (files.OpenFile(source.copy_name)) files.RemoveFile(source.copy_name);
+        }
+        return std::monostate();
+      },
+      [](const Result<std::monostate>&) {});
+}
+
+uint64_t SlotAssembly::GetProgressCount() const {
+  return *progress_count_ + (download_ ? download_->written_chunk_count() : 0);
+}
+
+void SlotAssembly::DownloadSource(size_t index) {
+  if (index == sources_.size()) return ReadUpdates(0);
+  const Source& source = sources_[index];
+  *progress_count_ = GetProgressCount();
+  download_ = std::make_unique<CheckpointDownload>(
+      member_.rpc(), member_.source_speeds(),
+      GetAddresses(FindSlotReplicas(member_.placement(), source.slot), ServiceKind::kShard),
+      source.name, minimum_, GetCheckpointMarginBytes(member_.options()),
+      std::bind_front(CheckSlotBlock, source.slot),
+      [this, index](const Result<CheckpointHeader>& header) {
+        if (!header) return FinishAssembly(header);
+        sources_[index].header = *header;
+        if (header->version >= header_.version) header_ = *header;
+        DownloadSource(index + 1);
+      });
+  download_->SetOutputName(source.copy_name);
+}
+
+void SlotAssembly::ReadUpdates(size_t index) {
+  if (index == sources_.size()) return WriteFile();
+  ReadSlotUpdates(member_, lifetime_, slot_, sources_[index].header.version, header_.version,
+                  [this, index](const Result<EncodedUpdates>& updates) {
+                    if (!updates) return FinishAssembly(updates.error());
+                    ++*progress_count_;
+                    sources_[index].updates = *updates;
+                    ReadUpdates(index + 1);
+                  });
+}
+
+void SlotAssembly::WriteFile() {
+  const std::optional<wire::History> history = member_.GetOwnHistory();
+  if (!history) return FinishAssembly(Error{wire::NOT_FOUND, "the node has left its history"});
+  FileSystem& files = member_.runtime().GetFileSystem();
+  auto write_blocks = [&files, &context = member_.context(), slot = slot_, sources = sources_,
+                       block_size = member_.options().links_per_checkpoint_block,
+                       margin_bytes = GetCheckpointMarginBytes(member_.options()),
+                       progress_count = progress_count_](const BlockSink& sink) {
+    std::vector<Link> block;
+    for (const Source& source : sources) {
+      std::shared_ptr<File> file = files.OpenFile(source.copy_name);
+      if (!file) throw IoError(fmt::format("{} is missing", source.copy_name));
+      CheckpointReader reader(std::move(file), source.name);
+      // The new file gets this node's history, which the node that offered the source may lack.
+      if (!CanOfferCheckpoint(context, reader, /*is_for_comparison=*/false)) {
+        throw CorruptionError(fmt::format("{} may be of another history", source.name));
+      }
+      const uint64_t required_bytes =
+          margin_bytes +
+          reader.file_bytes() * std::min(source.slot.count(), slot.count()) / slot.count();
+      if (const uint64_t free_bytes = files.GetFreeBytes(); free_bytes < required_bytes) {
+        throw IoError(fmt::format("slot {} needs {} bytes, and {} are free", slot, required_bytes,
+                                  free_bytes));
+      }
+      ReplaySlot(&reader, source.slot, *source.updates, [&](std::span<const Link> links) {
+        ++*progress_count;
+        for (const Link& link : links) {
+          if (!slot.ContainsLink(link.id) || !source.slot.ContainsLink(link.id)) continue;
+          block.push_back(link);
+          if (block.size() < block_size) continue;
+          sink(AsBytes(block));
+          block.clear();
+        }
+      });
+    }
+    if (!block.empty()) sink(AsBytes(block));
+  };
+  RunDiskTask<CheckpointHeader>(
+      member_.runtime(), wire::DISK_FULL,
+      [&files, name = GetSlotCheckpointName(member_.placement(), slot_), header = header_, history,
+       write_blocks = std::move(write_blocks)] {
+        WriteCheckpoint(files, name, header, write_blocks, *history);
+        return header;
+      },
+      lifetime_.Guard(std::bind_front(&SlotAssembly::FinishAssembly, this)));
+}
+
+void SlotAssembly::FinishAssembly(const Result<CheckpointHeader>& result) {
+  std::exchange(callback_, nullptr)(result);
+}
+
+}  // namespace spantree

@@ -1,0 +1,52 @@
+// Writes the first checkpoint of a slot with a new count, from those of the active slots that
+// overlap it.
+//
+// It downloads whole files, so that each passes the checks of any other download: its name, its
+// history, and that all its links are of its slot. Only then are the links of other slots dropped.
+// The files have different versions, so each is advanced to the highest with the log's updates.
+#pragma once
+
+#include <atomic>
+
+#include "cluster/member/slot_replay.h"
+
+namespace spantree {
+
+// Destroying it cancels it, also from within its callback.
+class SlotAssembly {
+ public:
+  // The errors are those of CheckpointDownload and of ReadSlotUpdates.
+  SlotAssembly(Member& member, Slot slot, CheckpointHeader minimum,
+               Callback<CheckpointHeader> callback);
+  ~SlotAssembly();
+
+  // Changes with each chunk that is downloaded and each block that is read.
+  uint64_t GetProgressCount() const;
+
+ private:
+  struct Source {
+    Slot slot;
+    std::string name;
+    std::string copy_name;
+    CheckpointHeader header;
+    EncodedUpdates updates;  // Those of `slot_` between `header` and `header_`.
+  };
+
+  void DownloadSource(size_t index);
+  void ReadUpdates(size_t index);
+  void WriteFile();
+  void FinishAssembly(const Result<CheckpointHeader>& result);
+
+  Member& member_;
+  const Slot slot_;
+  const CheckpointHeader minimum_;
+  Callback<CheckpointHeader> callback_;
+  std::vector<Source> sources_;
+  CheckpointHeader header_;  // Of the source with the highest version.
+  std::unique_ptr<CheckpointDownload> download_;
+  std::shared_ptr<std::atomic<uint64_t>> progress_count_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
+  Lifetime lifetime_;
+};
+
+}  // namespace spantree

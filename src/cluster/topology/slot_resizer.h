@@ -1,0 +1,31 @@
+// Keeps the slot count near the number of shard nodes, unless the settings fix it. Pure.
+//
+// All slots of the new count are loaded beside the active ones, a few at a time, as `next_slots`.
+// One revision then makes them active and the others `retired_slots`, and a later one deletes
+// those. So every revision has one complete set of slots for queries, backups and recoveries, no
+// link ever has fewer replicas than before, and a resize can be cancelled until that revision.
+#pragma once
+
+#include "cluster/topology/placement.h"
+
+namespace spantree {
+
+using ReplicaSets = google::protobuf::RepeatedPtrField<wire::ReplicaSet>;
+
+// Balances `slot_count` slots over the shard nodes and their zones.
+ReplicaSets PlaceSlots(const wire::Placement& placement, size_t slot_count);
+
+// Returns `slot_count` if it is near enough to the best count for `shard_count` shard nodes.
+size_t ChooseSlotCount(size_t slot_count, size_t shard_count);
+
+// Deletes the next slots if a node has failed, is stalled or full, or has changed its shard role.
+// They would hold the log, or the memory that a repair needs.
+void CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition);
+
+// Starts a resize or takes its next step, which loads up to `max_loading_count` slots. Returns
+// false if none is in progress, and none is needed or has the healthy nodes and the space to
+// start.
+bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condition,
+                   int max_loading_count);
+
+}  // namespace spantree
