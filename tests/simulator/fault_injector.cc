@@ -1,5 +1,7 @@
 #include "simulator/fault_injector.h"
 
+#include "cluster/topology/slot_table.h"
+
 namespace spantree::sim {
 
 using std::chrono_literals::operator""ms;
@@ -70,15 +72,28 @@ void FaultInjector::Stop() {
   have_faults_ended_ = true;
 }
 
+void FaultInjector::Resume() {
+  is_stopped_ = false;
+  have_faults_ended_ = false;
+  InjectFault();
+  ScheduleNextFault();
+}
+
+void FaultInjector::InjectFault() {
+  const FaultKind kind = random_.DrawElement(enabled_kinds_);
+  const NodeId node = monitor_.DrawTarget();
+  if (!(this->*kind.inject)(node)) return;
+  cluster_.Trace("FAULT {} at node {}", kind.name, node);
+  ++cluster_.counters()[fmt::format("fault.{}", kind.name)];
+  if (IsChangingSlotCount(cluster_.GetPlacement())) {
+    ++cluster_.counters()[fmt::format("slot_resize_fault.{}", kind.name)];
+  }
+}
+
 void FaultInjector::ScheduleNextFault() {
   world_.Schedule(random_.DrawDuration({}, max_fault_interval_), [this] {
     if (is_stopped_) return;
-    const FaultKind kind = random_.DrawElement(enabled_kinds_);
-    const NodeId node = monitor_.DrawTarget();
-    if ((this->*kind.inject)(node)) {
-      cluster_.Trace("FAULT {} at node {}", kind.name, node);
-      ++cluster_.counters()[fmt::format("fault.{}", kind.name)];
-    }
+    InjectFault();
     ScheduleNextFault();
   });
 }

@@ -17,6 +17,8 @@ class FaultInjector {
   void PartitionCoordinatorsPeriodically();
   // Ends all faults at once. From then on a node that terminates is a violation.
   void Stop();
+  // After Stop. The first fault is immediate.
+  void Resume();
 
  private:
   struct FaultKind {
@@ -25,6 +27,7 @@ class FaultInjector {
     bool (FaultInjector::*inject)(NodeId node);
   };
 
+  void InjectFault();
   void ScheduleNextFault();
   Duration DrawFaultDuration();
   // Runs `step` after `delay`, or in Stop.

@@ -81,6 +81,8 @@ void MessageObserver::ObservePlacement(const wire::Placement& placement) {
       }
     }
     placement_revision_ = placement.revision();
+    if (slot_count_ > 0 && slot_count_ != placement.slots_size()) ++slot_count_change_count_;
+    slot_count_ = placement.slots_size();
     min_replica_count_ = SIZE_MAX;
     for (int index = 0; index < placement.slots_size(); ++index) {
       const wire::ReplicaSet& replicas = placement.slots(index);

@@ -21,6 +21,7 @@ class MessageObserver {
   // so a committed revision may appear in no report reply.
   void ObservePlacement(const wire::Placement& placement);
 
+  uint64_t slot_count_change_count() const { return slot_count_change_count_; }
   uint64_t placement_revision() const { return placement_revision_; }
   // Returns the fewest replicas that any slot has had from `version` on.
   size_t GetMinReplicaCountSince(Version version) const;
@@ -48,6 +49,8 @@ class MessageObserver {
   std::set<SessionId> evicted_sessions_;
   std::set<int> unreplicated_indexes_;  // Of slots with one replica since the last recovery.
   uint64_t placement_revision_ = 0;
+  int slot_count_ = 0;
+  uint64_t slot_count_change_count_ = 0;
   size_t min_replica_count_ = 0;             // In the newest placement; 0 before the first.
   std::map<size_t, Version> last_versions_;  // By the values that min_replica_count_ has had.
   // A forest that is being recomputed reads single slots, and skips to the end of the log.

@@ -96,6 +96,39 @@ void TraceConfig(const SimulatedCluster& cluster) {
       options.replacement_timeout.count(), options.history_bytes);
 }
 
+// A slot count changes only in a healthy cluster, so the faults resume once that has begun.
+void ChangeSlotCountUnderFaults(TestBed& bed, FaultInjector& injector, const wire::NodeList& list) {
+  SimulatedCluster& cluster = bed.cluster();
+  Random& random = cluster.random();
+  std::vector<NodeId> shards;
+  for (const wire::NodeList::Entry& entry : list.entries()) {
+    if (GetRoles(entry.node()) == NodeRoles{.shard = true}) shards.push_back(entry.node().id());
+  }
+  bool is_merge = !shards.empty() && random.DrawBool(0.7);
+  if (is_merge) {
+    wire::AdminRequest request;
+    request.set_action(wire::AdminRequest::DRAIN);
+    request.add_nodes(random.DrawElement(shards));
+    is_merge = static_cast<bool>(bed.Administer(request));
+  }
+  if (!is_merge) injector.MonitorMachine(bed.AddNode(NodeRoles{.shard = true}));
+  // Automatic roles can compensate for the change, and a large cluster tolerates it.
+  const Duration deadline = bed.world().GetTime() + 10'000ms;
+  const bool awaits_switch = random.DrawBool(0.3);
+  const auto is_in_phase = [&] {
+    const wire::Placement& placement = cluster.GetPlacement();
+    return !(awaits_switch ? placement.retired_slots() : placement.next_slots()).empty();
+  };
+  bed.WaitUntil("the slot count changes",
+                [&] { return is_in_phase() || bed.world().GetTime() > deadline; });
+  if (!is_in_phase()) return;
+  ++cluster.counters()[is_merge ? "resize.merge_under_faults" : "resize.split_under_faults"];
+  bed.world().RunFor(random.DrawDuration({}, awaits_switch ? 300ms : 1500ms));
+  injector.Resume();
+  bed.world().RunFor(random.DrawDuration(500ms, 5000ms));
+  injector.Stop();
+}
+
 void RunPhases(TestBed& bed, SimulationMode mode) {
   Random& random = bed.cluster().random();
   DrawHardware(bed.cluster());
@@ -124,6 +157,7 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
   injector.Stop();
   if (mode.resizes_cluster) {
     bed.WaitUntil("the last join and node changes have ended", [&] { return resizer.IsIdle(); });
+    ChangeSlotCountUnderFaults(bed, injector, bed.WaitUntilSettled());
     bed.WaitUntilSettled();
   }
   bed.CheckRecovery(workload);
@@ -169,6 +203,9 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   result.counters = bed.cluster().counters();
   if (const uint64_t revision = bed.cluster().observer().placement_revision()) {
     result.counters["status.placement_changed"] = revision;
+  }
+  if (const uint64_t count = bed.cluster().observer().slot_count_change_count()) {
+    result.counters["status.slot_count_changed"] = count;
   }
   result.counters["simulation.events"] = bed.world().GetEventCount();
   result.counters["simulation.time_ms"] = bed.world().GetTime() / 1ms;

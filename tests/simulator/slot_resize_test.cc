@@ -1,0 +1,257 @@
+// Slots split and merge under a checked workload. The final check reads every link.
+#include <gtest/gtest.h>
+
+#include "cluster/topology/slot_table.h"
+#include "io/checkpoint_file.h"
+#include "simulator/recovery_scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr std::array<NodeId, 2> kForestNodes = {3, 4};
+
+// True for the first request of a download by a slot replica.
+bool OpensSlotCheckpoint(const Envelope& envelope) {
+  return envelope.sender.service == ServiceKind::kShard && envelope.message.checkpoint().has_open();
+}
+
+// Starts with three slots on three shard nodes, and with a truncated log.
+class SlotResizeScenario : public Scenario {
+ public:
+  explicit SlotResizeScenario(uint64_t seed,
+                              const WorkloadOptions& options = {.has_analysis_queries = true})
+      : Scenario(MakeConfig(), seed), workload_(client(), options) {
+    workload_.Start();
+    WaitUntilTruncated(client().floor());
+  }
+
+  void AddShards(size_t count) {
+    while (added_nodes_.size() < count) added_nodes_.push_back(AddNode(NodeRoles{.shard = true}));
+  }
+
+  void RemoveAddedShards() {
+    wire::AdminRequest request;
+    request.set_action(wire::AdminRequest::REMOVE);
+    request.mutable_nodes()->Assign(added_nodes_.begin(), added_nodes_.end());
+    while (!Administer(request)) ASSERT_LT(world().GetTime(), 300s);
+  }
+
+  void ExpectSlotCount(int expected_count) {
+    const wire::NodeList list = WaitUntilSettled();
+    EXPECT_EQ(cluster().GetPlacement().slots_size(), expected_count);
+    for (const wire::NodeList::Entry& entry : list.entries()) {
+      if (!GetRoles(entry.node()).shard) continue;
+      EXPECT_EQ(entry.slot_count(), 3);
+      EXPECT_EQ(entry.primary_count(), 1);
+    }
+  }
+
+  void SplitAndMerge(int slot_count) {
+    AddShards(slot_count - 3);
+    ExpectSlotCount(slot_count);
+    RemoveAddedShards();
+    ExpectSlotCount(3);
+  }
+
+  bool HasSlot(Slot slot) {
+    return !FindSlotReplicas(cluster().GetPlacement(), slot).nodes().empty();
+  }
+
+  void CheckFinalState() {
+    cluster().SetMessageFilter(nullptr);
+    CheckRecovery(workload_);
+  }
+
+ private:
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, kForestNodes.size(), 3));
+    config.options.cuts_per_merge_member = 1;
+    config.options.replacement_timeout = 5s;
+    config.options.log.bulk_quiet_time = config.options.log.bulk_backoff = 0ms;
+    return config;
+  }
+
+  Workload workload_;
+  std::vector<NodeId> added_nodes_;
+};
+
+void ExpectNoStall(uint64_t seed) {
+  SCOPED_TRACE(seed);
+  SlotResizeScenario scenario(seed, {.max_write_delay = 20ms, .has_analysis_queries = true});
+  Version version = scenario.client().floor();
+  Duration progress_time = scenario.world().GetTime();
+  Duration max_stall{};
+  scenario.cluster().SetMessageFilter([&](const Envelope&) {
+    max_stall = std::max(max_stall, scenario.world().GetTime() - progress_time);
+    if (std::exchange(version, scenario.client().floor()) < scenario.client().floor()) {
+      progress_time = scenario.world().GetTime();
+    }
+    return Verdict::kDeliver;
+  });
+  scenario.SplitAndMerge(11);
+  EXPECT_LT(max_stall / 1ms, 100);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, EpochsAndQueriesContinueThroughout) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) ExpectNoStall(seed);
+}
+
+TEST(SlotResizeTest, TheLogIsTruncatedBetweenWavesButNotWhileASlotLoads) {
+  SlotResizeScenario scenario(1);
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.checkpoint().has_chunk() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.AddShards(8);
+  scenario.WaitUntil("the split has begun", [&] { return scenario.HasSlot(Slot(0, 11)); });
+  const Version version = scenario.CommitRandomRequests(1);
+  scenario.world().RunFor(3s);
+  EXPECT_LT(scenario.monitor().status().bounds.truncated_version, version);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.WaitUntilTruncated(version);
+  EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 3);
+  scenario.ExpectSlotCount(11);
+  scenario.CheckFinalState();
+}
+
+// Returns false if the split and the merge have fewer than `step_index` + 1 steps.
+bool LosePowerAtStep(
+    uint64_t step_index,
+    const std::function<std::vector<NodeId>(Scenario&, const Envelope&)>& select_nodes) {
+  SCOPED_TRACE(step_index);
+  SlotResizeScenario scenario(step_index);
+  uint64_t step_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const std::vector<NodeId> nodes = select_nodes(scenario, envelope);
+    if (nodes.empty() || step_count++ != step_index) return Verdict::kDeliver;
+    for (const NodeId node : nodes) {
+      scenario.world().Schedule(0ms, [&, node] { scenario.GetMachine(node).CutPower(); });
+      scenario.world().Schedule(1s, [&, node] { scenario.GetMachine(node).Start(); });
+    }
+    return Verdict::kDeliver;
+  });
+  scenario.SplitAndMerge(5);
+  scenario.CheckFinalState();
+  return step_count > step_index && !testing::Test::HasFailure();
+}
+
+TEST(SlotResizeTest, AllNodesLosePowerAtEachRevision) {
+  uint64_t revision = 0;
+  const auto select_nodes = [&](Scenario& scenario, const Envelope&) {
+    std::vector<NodeId> nodes;
+    const wire::Placement& placement = scenario.cluster().GetPlacement();
+    if (std::exchange(revision, placement.revision()) >= placement.revision()) return nodes;
+    for (const wire::NodeInfo& node : placement.nodes()) nodes.push_back(node.id());
+    return nodes;
+  };
+  uint64_t step_count = 0;
+  while (LosePowerAtStep(step_count, select_nodes)) ++step_count;
+  EXPECT_GE(step_count, 15);
+}
+
+TEST(SlotResizeTest, BothEndsLosePowerInEachSourceDownload) {
+  const auto select_nodes = [](Scenario&, const Envelope& envelope) {
+    if (!envelope.message.checkpoint().has_read()) return std::vector<NodeId>();
+    return std::vector{envelope.sender.node, envelope.destination.node};
+  };
+  uint64_t step_count = 0;
+  while (LosePowerAtStep(step_count, select_nodes)) ++step_count;
+  EXPECT_GE(step_count, 14);
+}
+
+TEST(SlotResizeTest, ADeadNodeCancelsTheSplitUntilItReturns) {
+  SlotResizeScenario scenario(1);
+  scenario.AddShards(4);
+  scenario.WaitUntil("the split has begun", [&] { return scenario.HasSlot(Slot(0, 7)); });
+  const NodeId node = FindSlotReplicas(scenario.cluster().GetPlacement(), Slot(0, 7)).nodes(0);
+  scenario.GetMachine(node).CutPower();
+  scenario.WaitUntil("the split is cancelled", [&] { return !scenario.HasSlot(Slot(0, 7)); });
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 3);
+  scenario.GetMachine(node).Start();
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, TheForestIsRebuiltDuringAndAfterASplit) {
+  SlotResizeScenario scenario(1);
+  scenario.AddShards(4);
+  scenario.WaitUntil("the last wave has begun", [&] { return scenario.HasSlot(Slot(6, 7)); });
+  for (const NodeId node : kForestNodes) scenario.RestartWithEmptyDisk(node);
+  scenario.ExpectSlotCount(7);
+  for (const NodeId node : kForestNodes) scenario.RestartWithEmptyDisk(node);
+  scenario.CheckFinalState();
+}
+
+// Slots 1/4 and 2/4 have a second source, so they would lack links without being empty.
+TEST(SlotResizeTest, RefusesASourceWithTheLinksOfAnotherSlot) {
+  SlotResizeScenario scenario(1);
+  constexpr int kMaxMisplacedCount = 30;
+  int misplaced_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const std::string& name = envelope.message.checkpoint().open().name();
+    if (!OpensSlotCheckpoint(envelope) || name != "slot-1.checkpoint" ||
+        misplaced_count == kMaxMisplacedCount) {
+      return Verdict::kDeliver;
+    }
+    const auto files =
+        scenario.GetMachine(envelope.destination.node).disk().OpenDirectory(ServiceKind::kShard);
+    const auto reader = CheckpointReader::Open(*files, "slot-2.checkpoint");
+    if (!reader) return Verdict::kDeliver;
+    // Written under the wrong name, as if by a release that does not record the name.
+    const auto copy_blocks = [&](const BlockSink& sink) {
+      while (const auto block = reader->ReadBlock()) sink(*block);
+    };
+    WriteCheckpoint(*files, name, reader->header(), copy_blocks, reader->history());
+    ++misplaced_count;
+    return Verdict::kDeliver;
+  });
+  scenario.AddShards(1);
+  scenario.ExpectSlotCount(4);
+  EXPECT_GE(misplaced_count, 3);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, AnOfflineRecoveryContinuesEachPhaseOfASplit) {
+  using Condition = bool (*)(const wire::Placement&);
+  const std::array<Condition, 3> phases = {
+      [](const wire::Placement& map) { return !map.next_slots().empty(); },
+      [](const wire::Placement& map) { return !map.retired_slots().empty(); },
+      [](const wire::Placement& map) {
+        return map.slots_size() == 4 && !IsChangingSlotCount(map);
+      }};
+  for (const Condition is_in_phase : phases) {
+    RecoveryScenario scenario(MakeAutomaticConfig(3));
+    scenario.WaitUntilTruncated(scenario.CommitRandomRequests(20));
+    scenario.AddNode();
+    scenario.WaitUntil("the phase has begun",
+                       [&] { return is_in_phase(scenario.cluster().GetPlacement()); });
+    if (is_in_phase == phases.back()) scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+    RecoverNodes(scenario.cluster(), {0, 1, 2, 3});
+    scenario.WaitUntilSettled();
+    EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 4);
+    scenario.CheckAllLinks();
+  }
+}
+
+TEST(SlotResizeTest, BulkRunsOverlapSplitsAndMerges) {
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    SlotResizeScenario scenario(seed, {.bulk_probability = 0.95});
+    std::set<uint32_t> staged_slot_counts;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      for (const auto& staged : envelope.message.cluster().staging_reply().slots()) {
+        staged_slot_counts.insert(Slot(staged.slot()).count());
+      }
+      return Verdict::kDeliver;
+    });
+    scenario.SplitAndMerge(7);
+    EXPECT_TRUE(staged_slot_counts.contains(3) && staged_slot_counts.contains(7));
+    scenario.CheckFinalState();
+  }
+}
+
+}  // namespace
+}  // namespace spantree::sim
