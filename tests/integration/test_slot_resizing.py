@@ -1,4 +1,4 @@
-"""Added nodes split the slots, while backups and exports keep every link."""
+"""Slots split and merge as nodes join and leave, and backups and exports keep every link."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,3 +66,15 @@ def test_backups_and_exports_have_every_link_during_and_after_a_split(
         lambda: not list(cluster.directory.glob("*/shard/slot-?.checkpoint*")),
         "the removal of the replaced checkpoints",
     )
+
+
+def test_slots_merge_when_nodes_are_removed(start_cluster, nodes):
+    cluster = start_truncated_cluster(start_cluster, 3)
+    assert nodes.join_cluster(cluster, 2, *TRUNCATION_FLAGS) == [1] * 5
+    cluster.write_random_updates()
+    cluster.run_json_command("nodes", "remove", 3, 4, "--wait")
+    entries = cluster.run_json_command("nodes", "list", "--wait")["nodes"]
+    assert [entry["slots"] for entry in entries] == [3] * 3
+    cluster.write_random_updates()
+    cluster.verify_state()
+    cluster.verify_links()

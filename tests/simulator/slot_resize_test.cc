@@ -1,5 +1,5 @@
 // Slots split and merge under a checked workload. The final check reads every link.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "cluster/topology/slot_table.h"
 #include "io/checkpoint_file.h"
@@ -60,6 +60,19 @@ class SlotResizeScenario : public Scenario {
     return !FindSlotReplicas(cluster().GetPlacement(), slot).nodes().empty();
   }
 
+  // Adds four shard nodes, and keeps the first wave from loading until the message filter changes.
+  void StartBlockedSplit() {
+    cluster().SetMessageFilter([](const Envelope& envelope) {
+      return envelope.message.checkpoint().has_chunk() ? Verdict::kDrop : Verdict::kDeliver;
+    });
+    AddShards(4);
+    WaitUntil("the split has begun", [&] { return HasSlot(Slot(0, 7)); });
+  }
+
+  Machine& GetPrimaryMachine(Slot slot) {
+    return GetMachine(FindSlotReplicas(cluster().GetPlacement(), slot).home_nodes(0));
+  }
+
   void CheckFinalState() {
     cluster().SetMessageFilter(nullptr);
     CheckRecovery(workload_);
@@ -70,6 +83,7 @@ class SlotResizeScenario : public Scenario {
     ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, kForestNodes.size(), 3));
     config.options.cuts_per_merge_member = 1;
     config.options.replacement_timeout = 5s;
+    config.options.links_per_export_page = 2;
     config.options.log.bulk_quiet_time = config.options.log.bulk_backoff = 0ms;
     return config;
   }
@@ -174,6 +188,89 @@ TEST(SlotResizeTest, ADeadNodeCancelsTheSplitUntilItReturns) {
   scenario.GetMachine(node).Start();
   scenario.ExpectSlotCount(7);
   scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, TheStatusNamesTheSplit) {
+  SlotResizeScenario scenario(1);
+  scenario.StartBlockedSplit();
+  scenario.world().RunFor(2s);
+  EXPECT_FALSE(scenario.monitor().status().is_healthy);
+  EXPECT_THAT(scenario.monitor().status().problems,
+              testing::Contains(testing::HasSubstr("slot count is changing from 3 to 7")));
+}
+
+TEST(SlotResizeTest, NoFurtherWaveStartsAfterTheGraphHasTakenItsMemory) {
+  SlotResizeScenario scenario(1);
+  scenario.StartBlockedSplit();
+  Machine& machine = scenario.GetPrimaryMachine(Slot(6, 7));
+  machine.SetMemoryUtilization(0.89);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.WaitUntil("the split is cancelled", [&] {
+    EXPECT_FALSE(scenario.HasSlot(Slot(2, 7)));
+    return !scenario.HasSlot(Slot(0, 7)) || testing::Test::HasFailure();
+  });
+  machine.SetMemoryUtilization(0.1);
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, PutsCanBeRetriedIfTheNextSlotsHaveFilledANode) {
+  SlotResizeScenario scenario(1);
+  scenario.StartBlockedSplit();
+  Machine& machine = scenario.GetPrimaryMachine(Slot(0, 7));
+  machine.SetMemoryUtilization(0.95);
+  scenario.WaitUntil("the split is cancelled", [&] { return !scenario.HasSlot(Slot(0, 7)); });
+  const Update put = Update::MakePut({LinkId(1), SiteId(1), SiteId(2), Cost()});
+  EXPECT_EQ(GetErrorCode(scenario.WriteOnce(0, {put})), wire::OVERLOADED);
+  machine.SetMemoryUtilization(0.1);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+// As if each process ran out of memory while it loads the slot.
+TEST(SlotResizeTest, ACrashLoopOfAllReplicasOfANextSlotCancelsTheSplit) {
+  SlotResizeScenario scenario(1);
+  scenario.StartBlockedSplit();
+  const auto nodes = FindSlotReplicas(scenario.cluster().GetPlacement(), Slot(0, 7)).nodes();
+  bool is_cancelled = false;
+  for (int restart_count = 0; restart_count < 10 && !is_cancelled; ++restart_count) {
+    for (const NodeId node : nodes) {
+      scenario.GetMachine(node).Crash();
+      scenario.GetMachine(node).Start();
+    }
+    scenario.world().RunFor(1s);
+    is_cancelled = !scenario.HasSlot(Slot(0, 7));
+  }
+  EXPECT_TRUE(is_cancelled);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, NoSplitStartsWhileANodeWithoutAReplicaLacksDiskSpace) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)));
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  Disk& disk = scenario.GetMachine(scenario.AddNode(NodeRoles{.shard = true})).disk();
+  const auto capacity_bytes = std::exchange(
+      disk.options().capacity_bytes, scenario.cluster().config().options.log.min_free_disk_bytes);
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(scenario.cluster().GetPlacement().founding_slot_count(), 0);
+  disk.options().capacity_bytes = capacity_bytes;
+  scenario.WaitUntil("the slots have split",
+                     [&] { return scenario.cluster().GetPlacement().slots_size() == 4; });
+}
+
+TEST(SlotResizeTest, ALinkExportOutlastsItsSlots) {
+  SlotResizeScenario scenario(1);
+  std::optional<Result<TreeSnapshot>> result;
+  scenario.client().ExportLinks(
+      0, {}, std::nullopt, [&](auto links) { result = std::move(links); }, /*page_delay=*/1s);
+  scenario.AddShards(1);
+  scenario.ExpectSlotCount(4);
+  ASSERT_FALSE(result);
+  scenario.WaitUntil("the export ends", [&] { return result.has_value(); }, 120s);
+  EXPECT_EQ(GetErrorCode(*result), std::nullopt);
 }
 
 TEST(SlotResizeTest, TheForestIsRebuiltDuringAndAfterASplit) {

@@ -168,7 +168,8 @@ double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::Service
   return std::max(std::min(margin_bytes, max_margin_bytes) + lent_bytes - excess_bytes, 0.0);
 }
 
-void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options, PutLimit& limit) {
+void AddRestoreBudgets(const ReportTable& reports, const LeavingNodeCheck& is_leaving,
+                       const ClusterOptions& options, PutLimit& limit) {
   const std::map<NodeId, double> bytes_per_put =
       ComputeBytesPerPut(reports.placement(), kEpochBytesPerPut);
   VisitAccountedReplicas(reports, [&](NodeId node, const ReportTable::ServiceState& state,
@@ -177,8 +178,8 @@ void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options
     const double byte_count =
         GetFreeRestoreMarginBytes(*FindNode(reports.placement(), node), state.report, options);
     const auto put_count = static_cast<uint64_t>(byte_count / bytes_per_put.at(node));
-    limit.budgets.push_back(
-        {Version(report.accounted_version()), std::max(put_count, kPutsPerRestoreRequest), node});
+    limit.budgets.push_back({Version(report.accounted_version()),
+                             std::max(put_count, kPutsPerRestoreRequest), node, is_leaving(node)});
     return true;
   });
 }

@@ -20,7 +20,8 @@ using LeavingNodeCheck = std::function<bool(NodeId)>;
 double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::ServiceReport& report,
                                  const ClusterOptions& options);
 // Limits the puts of a restore to those bytes, or to one request.
-void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options, PutLimit& limit);
+void AddRestoreBudgets(const ReportTable& reports, const LeavingNodeCheck& is_leaving,
+                       const ClusterOptions& options, PutLimit& limit);
 
 // A replica that catches up delays no write, so this counts only those that serve, and those of
 // leaving nodes and small forest nodes, which the graph may outgrow. It omits each budget that

@@ -38,13 +38,6 @@ const wire::ReplicaSet& GetReplicaSet(const wire::Placement& placement, ServiceK
   return service == ServiceKind::kForest ? placement.forest() : FindSlotReplicas(placement, slot);
 }
 
-uint64_t GetFreeDiskBytes(const wire::ServiceReport& report, const ClusterOptions& options) {
-  const auto metric = std::ranges::find(report.metrics(), "free_disk_bytes", &wire::Metric::name);
-  if (metric == report.metrics().end()) return UINT64_MAX;
-  const uint64_t byte_count = metric->value();
-  return byte_count - std::min(byte_count, options.log.min_free_disk_bytes);
-}
-
 }  // namespace
 
 Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
@@ -163,10 +156,9 @@ void Controller::RunPeriodicTasks() {
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
   UpdateLeavingNodes();
-  PutLimit put_limit = ComputePutLimit(
-      reports_, [this](NodeId node) { return leaving_nodes_.contains(node); },
-      rpc_.runtime().GetTime());
-  if (IsRestoring(log_)) AddRestoreBudgets(reports_, context_.options, put_limit);
+  const LeavingNodeCheck is_leaving = [this](NodeId node) { return leaving_nodes_.contains(node); };
+  PutLimit put_limit = ComputePutLimit(reports_, is_leaving, rpc_.runtime().GetTime());
+  if (IsRestoring(log_)) AddRestoreBudgets(reports_, is_leaving, context_.options, put_limit);
   log_.SetPutLimit(std::move(put_limit));
   UpdateLogRetention();
   RefreshHealth();
@@ -413,8 +405,8 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
           .timer_lateness = context_.failure_monitor.GetTimerLateness(address.node),
           .proven_capacity = reports_.GetProvenCapacity(address),
           .checkpoint_bytes = report != nullptr ? report->checkpoint_bytes() : 0,
-          .free_disk_bytes =
-              slot == Slot() ? GetFreeDiskBytes(state.report, context_.options) : UINT64_MAX};
+          .free_disk_bytes = state.report.free_disk_bytes(),
+          .is_in_crash_loop = is_in_crash_loop};
 }
 
 }  // namespace spantree

@@ -160,10 +160,7 @@ Controller::Health Controller::ComputeHealth() const {
   const uint64_t min_slot_version = log_.GetStatus().min_slot_version.value;
   const auto check_replicas = [&](const wire::ReplicaSet& replicas, ServiceKind service,
                                   Slot slot) {
-    if (service == ServiceKind::kShard && !IsActiveSlot(reports_.placement(), slot)) {
-      health.is_healthy = false;  // As during a move, replicas are loading or about to be dropped.
-      return;
-    }
+    if (service == ServiceKind::kShard && !IsActiveSlot(reports_.placement(), slot)) return;
     int serving_count = 0;
     for (const NodeId node : replicas.nodes()) {
       const bool is_replica_serving =
@@ -211,6 +208,10 @@ Controller::Health Controller::ComputeHealth() const {
     if (!health.is_serving.contains(address)) health.is_healthy = false;
   }
   AppendNodeProblems(reports_, health.problems);
+  if (IsChangingSlotCount(reports_.placement())) {
+    health.is_healthy = false;
+    health.problems.push_back(DescribeSlotCountChange(reports_.placement()));
+  }
   health.problems.resize(std::min(health.problems.size(), kMaxProblemCount));
   return health;
 }

@@ -40,6 +40,13 @@ std::string DescribeLostSet(const ReportTable& reports, const wire::ReplicaSet& 
       set.service == ServiceKind::kShard ? " with its data, or restore a backup" : "");
 }
 
+std::string DescribeSlotCountChange(const wire::Placement& placement) {
+  const bool has_switched = placement.next_slots().empty();
+  return fmt::format("the slot count is changing from {} to {}; this needs no action",
+                     has_switched ? placement.retired_slots_size() : placement.slots_size(),
+                     has_switched ? placement.slots_size() : placement.next_slots_size());
+}
+
 void AppendNodeProblems(const ReportTable& reports, std::vector<std::string>& problems) {
   for (const NodeId node : reports.ListSupersededNodes()) {
     problems.push_back(fmt::format(

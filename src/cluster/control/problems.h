@@ -15,6 +15,8 @@ std::string DescribeSet(ReplicaSetId set);
 // For a set without a serving replica.
 std::string DescribeLostSet(const ReportTable& reports, const wire::ReplicaSet& replicas,
                             ReplicaSetId set);
+// Requires IsChangingSlotCount(placement).
+std::string DescribeSlotCountChange(const wire::Placement& placement);
 // Appends the superseded nodes, and the services that report but do not work.
 void AppendNodeProblems(const ReportTable& reports, std::vector<std::string>& problems);
 

@@ -3,6 +3,7 @@
 #include "cluster/control/join_protocol.h"
 #include "cluster/member/member.h"
 #include "cluster/topology/node_admin.h"
+#include "cluster/topology/slot_resizer.h"
 #include "io/logging.h"
 #include "raft/members.h"
 
@@ -53,10 +54,11 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
   }
   if (current.next_slots_size() != next.next_slots_size()) {
     if (next.next_slots().empty()) {
-      LogWarning(runtime,
-                 "the change to {} slots is cancelled, because a node has failed, is full or has "
-                 "changed its role",
-                 current.next_slots_size());
+      LogWarning(
+          runtime,
+          "the change to {} slots is cancelled, because a node has failed, lacks memory or has "
+          "changed its role",
+          current.next_slots_size());
     } else {
       LogInfo(runtime, "loading {} slots to replace {}", next.next_slots_size(), next.slots_size());
     }
@@ -110,7 +112,9 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   ClusterHealth health = GetHealth(placement);
   health.get_condition = std::cref(get_cached_condition);
   PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
-  if (unchanged_interval_count_ == kIntervalsBetweenMoves) CheckMemoryBlock(placement, health);
+  if (unchanged_interval_count_ == kIntervalsBetweenMoves && CheckMemoryBlock(placement, health)) {
+    CancelResizeWithoutMemory(next, get_cached_condition);
+  }
   retained_node_ = FindRetainedNode(next, get_cached_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
@@ -128,20 +132,22 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   }
 }
 
-void Reconciler::CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health) {
+bool Reconciler::CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health) {
   const TimePoint now = rpc_.runtime().GetTime();
-  if (now < next_memory_check_time_) return;
+  if (now < next_memory_check_time_) return false;
   next_memory_check_time_ = now + kMemoryCheckInterval;
   if (!IsBlockedByMemory(placement, health)) {
     memory_block_count_ = 0;
-    return;
+    return false;
   }
   memory_request_end_ = now + kIntervalsBetweenMoves * GetReportInterval(placement);
   // The first request for free pages may end the block.
-  if (memory_block_count_++ % kMemoryChecksPerWarning != 1) return;
-  LogWarning(rpc_.runtime(),
-             "a replica is not rebuilt or moved, because no suitable node has the free memory for "
-             "it; add a node or memory");
+  if (memory_block_count_ % kMemoryChecksPerWarning == 1) {
+    LogWarning(rpc_.runtime(),
+               "a replica is not rebuilt or moved, or the slots are not split or merged, because "
+               "no suitable node has the free memory for it; add a node or memory");
+  }
+  return ++memory_block_count_ > 1;
 }
 
 void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index) {

@@ -57,7 +57,8 @@ class Reconciler {
     std::optional<bool> is_responding;  // Absent until the first probe of this term is complete.
   };
 
-  void CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health);
+  // True if it has found a block that the release of the nodes' free pages has not ended.
+  bool CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health);
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
   void ProbeLogNodes(const wire::Placement& placement, const LogStatus& status);
   ClusterHealth GetHealth(const wire::Placement& placement) const;

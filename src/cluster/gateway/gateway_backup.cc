@@ -99,11 +99,11 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   if (FindNode(member.placement(), transfer.node()) == nullptr) {
     return handle_reply(Error{wire::NOT_FOUND, fmt::format("node {} is unknown", transfer.node())});
   }
-  if (transfer.slot_count() == 0 &&
-      GetFoundingSlotCount(member.placement()) != member.slot_count()) {
+  // Even if the count is the founding one again, the client's layout may have another.
+  if (transfer.slot_count() == 0 && member.placement().founding_slot_count() > 0) {
     return callback(Error{wire::INVALID_ARGUMENT,
-                          "the cluster has changed its slot count, which this client cannot "
-                          "follow; take the backup with the program of the nodes"});
+                          "the cluster splits and merges its slots, which the backup command of "
+                          "this release does not support; use that of the nodes' release"});
   }
   const uint32_t slot_count =
       transfer.slot_count() > 0 ? transfer.slot_count() : member.slot_count();

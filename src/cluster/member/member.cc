@@ -165,8 +165,10 @@ void Member::FillStorageState(wire::ServiceReport& report) {
   // One failure is reported for less than the replacement timeout, so it replaces nothing.
   const bool has_recent_failure =
       storage_failure_time_ && now - *storage_failure_time_ < timeout / 2;
+  const uint64_t free_bytes = files.GetFreeBytes();
   report.set_has_storage_failure(is_disk_stalled_ || has_recent_failure ||
-                                 files.GetFreeBytes() < GetCheckpointMarginBytes(options()));
+                                 free_bytes < GetCheckpointMarginBytes(options()));
+  report.set_free_disk_bytes(free_bytes - std::min(free_bytes, options().log.min_free_disk_bytes));
   if (has_recent_failure && now >= next_probe_time_) ProbeStorage();
 
   progress_monitor_.MarkStalledReplicas(*report.mutable_replicas(), now, disk);

@@ -57,7 +57,9 @@ void SlotAssembly::DownloadSource(size_t index) {
 
 void SlotAssembly::ReadUpdates(size_t index) {
   if (index == sources_.size()) return WriteFile();
-  ReadSlotUpdates(member_, lifetime_, slot_, sources_[index].header.version, header_.version,
+  const Source& source = sources_[index];
+  const Slot smaller_slot = source.slot.count() > slot_.count() ? source.slot : slot_;
+  ReadSlotUpdates(member_, lifetime_, smaller_slot, source.header.version, header_.version,
                   [this, index](const Result<EncodedUpdates>& updates) {
                     if (!updates) return FinishAssembly(updates.error());
                     ++*progress_count_;

@@ -29,7 +29,7 @@ class SlotAssembly {
     std::string name;
     std::string copy_name;
     CheckpointHeader header;
-    EncodedUpdates updates;  // Those of `slot_` between `header` and `header_`.
+    EncodedUpdates updates;  // Of the smaller of `slot` and `slot_`, from `header` to `header_`.
   };
 
   void DownloadSource(size_t index);

@@ -78,8 +78,8 @@ struct ReplicaCondition {
   Duration timer_lateness{};         // Of the node; see FailureMonitor.
   ProvenCapacity proven_capacity;    // For the node's memory limit.
   uint64_t checkpoint_bytes = 0;     // Of the replica.
-  // Above the log's margin. Only for Slot(), and unlimited if the service has no replica.
-  uint64_t free_disk_bytes = UINT64_MAX;
+  uint64_t free_disk_bytes = 0;      // Above the minimum that the log keeps free.
+  bool is_in_crash_loop = false;     // Unlike is_failed, also if all other replicas are in one.
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
@@ -111,8 +111,8 @@ bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
 void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
                      int required_forest_count = INT_MAX);
 
-// The nodes that will drop a replica once another node has loaded it. Without
-// `can_start_moves`, only those of the sets in which a move is in progress.
+// The nodes that will drop a replica once another node has loaded it, or once a change of the slot
+// count has ended. Without `can_start_moves`, it omits the moves that are not in progress.
 std::set<NodeId> FindNodesLosingReplicas(const wire::Placement& placement, bool can_start_moves);
 
 // Returns the node of a failed slot replica that is assigned and has no substitute.

@@ -41,30 +41,45 @@ bool AreNodesHealthy(const std::vector<NodeId>& nodes, const ConditionSource& ge
   });
 }
 
-bool HasSpaceForSlots(const wire::Placement& placement, const ReplicaSets& slots,
-                      const ConditionSource& get_condition) {
-  double memory_bytes = 0;
-  double checkpoint_bytes = 0;
-  for (const Slot slot : ListSlots(placement)) {
-    const wire::ReplicaSet& replicas = FindSlotReplicas(placement, slot);
-    memory_bytes += GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition);
-    checkpoint_bytes +=
-        get_condition({replicas.nodes(0), ServiceKind::kShard}, slot).checkpoint_bytes;
-  }
-  const double replica_memory_bytes = kMemoryMarginFactor * memory_bytes / slots.size();
-  // A new checkpoint, and the copies of its sources, which extend up to one old slot to each side.
-  const double replica_disk_bytes =
-      2 * checkpoint_bytes / slots.size() + 2 * checkpoint_bytes / placement.slots_size();
+// The replicas that each node is still to get: those of the `slots` that have no nodes yet.
+std::map<NodeId, int> CountPendingReplicas(const ReplicaSets& slots) {
   std::map<NodeId, int> replica_counts;
   for (const wire::ReplicaSet& replicas : slots) {
+    if (!replicas.nodes().empty()) continue;
     for (const NodeId node : replicas.home_nodes()) ++replica_counts[node];
   }
-  return std::ranges::all_of(replica_counts, [&](const auto& entry) {
+  return replica_counts;
+}
+
+bool HasMemoryForSlots(const wire::Placement& placement, const ReplicaSets& slots,
+                       double margin_factor, const ConditionSource& get_condition) {
+  double total_bytes = 0;
+  for (const Slot slot : ListSlots(placement)) {
+    total_bytes += GetReplicaBytes(FindSlotReplicas(placement, slot), ServiceKind::kShard, slot,
+                                   get_condition);
+  }
+  const double replica_bytes = margin_factor * total_bytes / slots.size();
+  return std::ranges::all_of(CountPendingReplicas(slots), [&](const auto& entry) {
     const auto [node, count] = entry;
-    const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, Slot());
-    return count * replica_memory_bytes + GetHeadroomBytes(*FindNode(placement, node)) <
-               condition.free_memory_bytes &&
-           count * replica_disk_bytes < condition.free_disk_bytes;
+    return count * replica_bytes + GetHeadroomBytes(*FindNode(placement, node)) <
+           get_condition({node, ServiceKind::kShard}, Slot()).free_memory_bytes;
+  });
+}
+
+bool HasDiskSpaceForSlots(const wire::Placement& placement, const ReplicaSets& slots,
+                          const ConditionSource& get_condition) {
+  double total_bytes = 0;
+  for (const Slot slot : ListSlots(placement)) {
+    const NodeId primary = FindSlotReplicas(placement, slot).nodes(0);
+    total_bytes += get_condition({primary, ServiceKind::kShard}, slot).checkpoint_bytes;
+  }
+  // A new checkpoint, and the copies of its sources, which extend up to one old slot to each side.
+  const double replica_bytes =
+      2 * total_bytes / slots.size() + 2 * total_bytes / placement.slots_size();
+  return std::ranges::all_of(CountPendingReplicas(slots), [&](const auto& entry) {
+    const auto [node, count] = entry;
+    return count * replica_bytes <
+           get_condition({node, ServiceKind::kShard}, Slot()).free_disk_bytes;
   });
 }
 
@@ -81,28 +96,33 @@ bool StartResize(wire::Placement& placement, const ConditionSource& get_conditio
     return false;
   }
   ReplicaSets slots = PlaceSlots(placement, slot_count);
-  if (!HasSpaceForSlots(placement, slots, get_condition)) return false;
   for (wire::ReplicaSet& replicas : slots) replicas.clear_nodes();
+  if (!HasMemoryForSlots(placement, slots, kMemoryMarginFactor, get_condition) ||
+      !HasDiskSpaceForSlots(placement, slots, get_condition)) {
+    return false;
+  }
   *placement.mutable_next_slots() = std::move(slots);
   if (placement.founding_slot_count() == 0)
     placement.set_founding_slot_count(placement.slots_size());
   return true;
 }
 
-// The log can be truncated between two waves. Returns false if all next slots are loaded.
-bool LoadNextWave(ReplicaSets& slots, const ConditionSource& get_condition, int max_loading_count) {
-  int started_count = 0;
-  for (int index = 0; index < slots.size() && started_count < max_loading_count; ++index) {
-    wire::ReplicaSet& replicas = slots[index];
-    if (replicas.nodes().empty()) {
-      *replicas.mutable_nodes() = replicas.home_nodes();
-      ++started_count;
-    } else if (!IsSettled(replicas, ServiceKind::kShard, Slot(index, slots.size()),
-                          get_condition)) {
+bool IsWaveLoading(const ReplicaSets& slots, const ConditionSource& get_condition) {
+  for (int index = 0; index < slots.size() && !slots[index].nodes().empty(); ++index) {
+    if (!IsSettled(slots[index], ServiceKind::kShard, Slot(index, slots.size()), get_condition)) {
       return true;
     }
   }
-  return started_count > 0;
+  return false;
+}
+
+// The log can be truncated between two waves.
+void StartWave(ReplicaSets& slots, int max_loading_count) {
+  for (wire::ReplicaSet& replicas : slots) {
+    if (replicas.nodes().empty() && max_loading_count-- > 0) {
+      *replicas.mutable_nodes() = replicas.home_nodes();
+    }
+  }
 }
 
 }  // namespace
@@ -151,11 +171,18 @@ void CancelObstructedResize(wire::Placement& placement, const ConditionSource& g
   VisitAssignedSlots(placement, [&](const wire::ReplicaSet& replicas, Slot slot) {
     for (const NodeId node : replicas.nodes()) {
       const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, slot);
-      is_obstructed |= condition.is_failed || condition.is_stalled ||
+      is_obstructed |= condition.is_failed || condition.is_stalled || condition.is_in_crash_loop ||
                        (condition.is_healthy && condition.free_memory_bytes == 0);
     }
   });
   if (is_obstructed) placement.clear_next_slots();
+}
+
+void CancelResizeWithoutMemory(wire::Placement& placement, const ConditionSource& get_condition) {
+  if (!placement.next_slots().empty() && !IsWaveLoading(placement.next_slots(), get_condition) &&
+      !HasMemoryForSlots(placement, placement.next_slots(), /*margin_factor=*/1, get_condition)) {
+    placement.clear_next_slots();
+  }
 }
 
 bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condition,
@@ -165,9 +192,13 @@ bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condit
     return true;
   }
   if (placement.next_slots().empty() && !StartResize(placement, get_condition)) return false;
-  if (!LoadNextWave(*placement.mutable_next_slots(), get_condition, max_loading_count)) {
+  ReplicaSets& next_slots = *placement.mutable_next_slots();
+  if (IsWaveLoading(next_slots, get_condition)) return true;
+  if (CountPendingReplicas(next_slots).empty()) {
     placement.mutable_retired_slots()->Swap(placement.mutable_slots());
-    placement.mutable_slots()->Swap(placement.mutable_next_slots());
+    placement.mutable_slots()->Swap(&next_slots);
+  } else if (HasMemoryForSlots(placement, next_slots, /*margin_factor=*/1, get_condition)) {
+    StartWave(next_slots, max_loading_count);
   }
   return true;
 }

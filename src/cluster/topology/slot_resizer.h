@@ -22,9 +22,13 @@ size_t ChooseSlotCount(size_t slot_count, size_t shard_count);
 // They would hold the log, or the memory that a repair needs.
 void CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition);
 
-// Starts a resize or takes its next step, which loads up to `max_loading_count` slots. Returns
-// false if none is in progress, and none is needed or has the healthy nodes and the space to
-// start.
+// Deletes the next slots if AdvanceResize waits for memory.
+void CancelResizeWithoutMemory(wire::Placement& placement, const ConditionSource& get_condition);
+
+// Starts a resize or takes its next step, which loads up to `max_loading_count` slots. That step
+// waits while the remaining slots do not fit into the memory, since the graph may have grown.
+// Returns false if no resize is in progress, and none is needed or has the healthy nodes and the
+// space to start.
 bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condition,
                    int max_loading_count);
 
