@@ -367,6 +367,8 @@ The edited tests kept their strictness, with the exceptions below. The larger lo
 | In `CopiesDoNotCompleteTheCensus`, the two former voters were no majority of five. Even with three voters it passed without the census's rule for copies, because one of them had seen the first change. | Three voters, and a variant with a disk image, which starts a second history without the rule. The planted bug `copies_complete_the_census` removes the rule. |
 | The test of a founder with fixed roles grew to three nodes instead of five | It checks both sizes |
 
+Eleven planted bugs in the census, member changes and histories were run afterwards, and all were caught. The four seeds among those catches pass without the bug.
+
 ### Accepted
 
 | Change | Verdict |
