@@ -35,8 +35,8 @@ ForestService::~ForestService() { published_view_.SetReplica({}); }
 void ForestService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   const bool is_assigned = FindReplica(placement().forest(), node()).has_value();
   if (is_assigned && !checkpointer_) {
-    checkpointer_ =
-        std::make_unique<Checkpointer>(*this, std::string(kForestCheckpointName), std::nullopt);
+    checkpointer_ = std::make_unique<Checkpointer>(
+        *this, checkpoints(), std::string(kForestCheckpointName), std::nullopt);
     RecoverReplica();
   } else if (!is_assigned && checkpointer_) {
     StopReplica();
@@ -132,11 +132,12 @@ void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
 void ForestService::RebuildFromShards() {
   LogWarning(runtime(), "no forest checkpoint is available; recomputing it from the shards");
   rebuild_time_.reset();
-  rebuild_ = std::make_unique<ForestRebuild>(*this, [this](Result<std::unique_ptr<Forest>> forest) {
-    if (!forest) return RetryRecovery(forest.error());
-    checkpointer_->MakeDue();
-    components_ = std::make_unique<Components>(*this, std::move(*forest), rebuild_->bounds());
-  });
+  rebuild_ = std::make_unique<ForestRebuild>(
+      *this, checkpoints().source_speeds(), [this](Result<std::unique_ptr<Forest>> forest) {
+        if (!forest) return RetryRecovery(forest.error());
+        checkpointer_->MakeDue();
+        components_ = std::make_unique<Components>(*this, std::move(*forest), rebuild_->bounds());
+      });
 }
 
 void ForestService::PublishReplica() {

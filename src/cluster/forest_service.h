@@ -10,6 +10,7 @@
 #include "cluster/epoch/epoch_driver.h"
 #include "cluster/epoch/forest_rebuild.h"
 #include "cluster/epoch/label_server.h"
+#include "cluster/member/member.h"
 #include "cluster/member/published_view.h"
 
 namespace spantree {

@@ -2,8 +2,7 @@
 
 #include "cluster/control/controller.h"
 #include "cluster/history/census.h"
-#include "cluster/member/checkpointer.h"
-#include "cluster/member/member.h"
+#include "cluster/member/checkpoint_store.h"
 #include "cluster/topology/sizing.h"
 #include "io/disk_task.h"
 

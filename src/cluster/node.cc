@@ -24,10 +24,10 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
           membership.is_founder,
           membership.checkpoint_version,
           membership.is_restored_copy,
-          membership.first_release_revision,
           ClusterMap(std::move(membership.placement)),
           Witness(std::move(membership.history),
-                  membership.is_confirmed && !membership.is_restored_copy),
+                  membership.is_confirmed && !membership.is_restored_copy,
+                  membership.first_release_revision),
           FailureMonitor(membership.node, options.timeouts)};
 }
 

@@ -1,1 +1,1 @@
-spantree_add_library(log DEPENDS spantree_raft spantree_rpc)
+spantree_add_library(log DEPENDS spantree_upgrade)

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "log/log_comparison.h"
 #include "log/log_header.h"
 
 namespace spantree {
@@ -81,9 +80,7 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   LogIndex decided_index = GetDecidedIndex(raft);
   if (!first_release_recovery_count_) {
     first_release_recovery_count_ = CountFirstReleaseRecoveries(log);
-    if (log.GetTimeline(log.GetLastIndex()).number() == 0) {
-      witness_.RecordOwnRecoveryCount(*first_release_recovery_count_);
-    }
+    witness_.first_release().RecordLog(log, *first_release_recovery_count_);
     decided_index = std::max(decided_index, FindProvenCommitIndex(log));
   }
   const LogPosition committed = log.GetHeader(decided_index).GetPosition();
@@ -110,7 +107,8 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
   // A leader's snapshot and first entries can be older than the recovery too.
   has_had_leader_ |= raft.leader().has_value();
-  if (!has_had_leader_ && MayBeDiscarded(log)) return LogValidity::kDiverged;
+  if (!has_had_leader_ && IsDiscardedLog(log, *first_release_recovery_count_, witnessed))
+    return LogValidity::kDiverged;
   if (is_reset && timeline.id() != log.GetTimeline(log.GetLastIndex()).id()) {
     return LogValidity::kMustRejoin;
   }
@@ -122,13 +120,6 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
     raft.DiscardEntriesAfter(compatible_index);
   }
   return LogValidity::kValid;
-}
-
-// A forced recovery of release 0.1.0 left no timeline, so a log that has missed it can have a
-// higher term, and other entries at equal positions.
-bool HistoryGuard::MayBeDiscarded(const RaftLog& log) const {
-  return log.GetLastIndex() > 0 && log.GetTimeline(log.GetLastIndex()).number() == 0 &&
-         witness_.GetHistory().first_release_recovery_count() > first_release_recovery_count_;
 }
 
 std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {
@@ -154,6 +145,7 @@ bool HistoryGuard::PermitsRecovery(const RaftLog& log, const RecoverySummary& su
 }
 
 void HistoryGuard::CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const {
+  timeline.set_forced_count(log.GetTimeline(log.GetLastIndex()).forced_count());
   AnnotateTimeline(log.GetLastHeader(), timeline);
   const wire::History witnessed = witness_.GetHistory();
   *timeline.mutable_committed_position() =

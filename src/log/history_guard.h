@@ -40,7 +40,6 @@ class HistoryGuard {
   std::string DescribeWait(const Raft& raft) const;
 
  private:
-  bool MayBeDiscarded(const RaftLog& log) const;
   std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
 
   const Runtime& runtime_;

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "log/history_guard.h"
-#include "log/log_comparison.h"
 #include "log/log_disk.h"
 #include "log/log_scrubber.h"
 #include "log/log_service.h"
@@ -14,6 +13,7 @@
 #include "log/replay_filter.h"
 #include "log/sequencer.h"
 #include "log/write_throttle.h"
+#include "upgrade/log_comparison.h"
 
 namespace spantree {
 
@@ -91,8 +91,12 @@ class Replica {
   Raft raft_;
   HostTokens stored_tokens_ = raft_.GetHostTokens();
   bool was_resumed_ = false;
-  LogComparison log_comparison_{rpc_, raft_, context_.witness, context_.authority,
-                                has_records_without_origin_};
+  LogComparison log_comparison_{
+      rpc_,
+      raft_,
+      {has_records_without_origin_, [this] { return FindProvenCommitIndex(raft_.log()); },
+       std::bind_front(&Witness::GetHistory, &context_.witness),
+       std::bind_front(&RecoveryAuthority::DescribeNodes, &context_.authority)}};
   LogState committed_;
   PayloadDistributor distributor_;
   WriteThrottle throttle_{runtime_, context_.failure_monitor, raft_, distributor_.exchange(),

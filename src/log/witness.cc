@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "log/history_merge.h"
+
 namespace spantree {
 
 wire::History Witness::GetHistory() const {
@@ -71,12 +73,7 @@ std::optional<ForeignClaim> Witness::GetForeignClaim() const {
 
 const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition position,
                                               uint64_t first_release_recovery_count) {
-  // Only MergeHistory raises the count. With a lower one, timeline 0 can have other entries.
-  const uint64_t known_count = history_.first_release_recovery_count();
-  if (first_release_recovery_count > known_count ||
-      (first_release_recovery_count < known_count && timeline_id == 0)) {
-    return nullptr;
-  }
+  if (!IsComparablePosition(history_, timeline_id, first_release_recovery_count)) return nullptr;
   const wire::Timeline& last = GetLastTimeline(history_);
   if (timeline_id == last.id()) {
     if (position.index > history_.last_position().index()) {

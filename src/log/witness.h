@@ -11,6 +11,7 @@
 
 #include "io/result.h"
 #include "log/timeline_state.h"
+#include "upgrade/forced_recovery.h"
 
 namespace spantree {
 
@@ -29,9 +30,10 @@ struct ForeignClaim {
 
 class Witness {
  public:
-  Witness(wire::History history, bool is_confirmed)
+  Witness(wire::History history, bool is_confirmed,
+          std::optional<uint64_t> first_release_revision = std::nullopt)
       : cluster_id_(history.cluster_id()),
-        had_timeline_(!history.timelines().empty()),
+        first_release_(first_release_revision, history),
         history_(std::move(history)),
         generation_id_(GetGenerationId(history_)),
         is_confirmed_(is_confirmed) {}
@@ -47,11 +49,8 @@ class Witness {
   // no leader has answered it since.
   bool is_confirmed() const { return is_confirmed_; }
   void MarkConfirmed() { is_confirmed_ = true; }
-  // Of the forced recoveries in the node's log as release 0.1.0 left it; 0 at any later start.
-  uint64_t own_recovery_count() const { return own_recovery_count_; }
-  void RecordOwnRecoveryCount(uint64_t count) {
-    if (!had_timeline_) own_recovery_count_ = std::max(own_recovery_count(), count);
-  }
+  FirstReleaseEvidence& first_release() { return first_release_; }
+  const FirstReleaseEvidence& first_release() const { return first_release_; }
 
   wire::History GetHistory() const;
   void FillStamp(wire::HistoryStamp& stamp) const;
@@ -88,14 +87,13 @@ class Witness {
   void SetHistory(wire::History history);
 
   const uint64_t cluster_id_;
-  const bool had_timeline_;  // At the node's start.
+  FirstReleaseEvidence first_release_;
   mutable std::mutex mutex_;
   wire::History history_;
   std::atomic<uint64_t> generation_id_;  // Written under the lock.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> reset_count_ = 0;  // Written under the lock.
   std::atomic<bool> is_confirmed_;
-  std::atomic<uint64_t> own_recovery_count_ = 0;
   std::atomic<uint64_t> successor_id_ = 0;  // Written under the lock.
   std::atomic<TimePoint> leader_expiry_time_ = TimePoint::min();
 };

@@ -13,7 +13,8 @@ namespace spantree {
 inline constexpr int kMaxTimelineCount = 256;
 
 const wire::Timeline& GetLastTimeline(const wire::History& history);
-// Returns the id of the last timeline that a recovery has started, or 0 if there is none.
+// Returns the first timeline of the last generation. It is empty if no recovery has started one.
+const wire::Timeline& GetGenerationStart(const wire::History& history);
 uint64_t GetGenerationId(const wire::History& history);
 // Returns null if `number` is the last timeline.
 const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t number);
@@ -32,15 +33,5 @@ bool ContainsHistory(const wire::History& history, const wire::History& prefix);
 // `log` includes uncommitted entries. Returns the index after which `committed` contradicts it, or
 // else its last index.
 LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& committed);
-
-// True if `other` is a later generation that descends from the generation of `history`.
-bool IsSuccessor(const wire::History& other, const wire::History& history);
-
-// Extends `history` to `other`. If they have diverged, sets superseded_by unless `history` outranks
-// `other`. Ignores another generation.
-void MergeHistory(wire::History& history, const wire::History& other);
-// The same for two of a node's own files: its membership, its history file and its log. They are
-// written at different times, so the one with the later generation replaces the other.
-void MergeOwnHistory(wire::History& history, const wire::History& other);
 
 }  // namespace spantree

@@ -45,11 +45,9 @@ void Raft::BecomeLeader() {
 
 wire::Timeline Raft::MakeTimeline() const {
   const EntryHeader& base = log_.GetLastHeader();
-  const wire::Timeline& previous = log_.GetTimeline(base.index);
   wire::Timeline timeline;
-  timeline.set_number(previous.number() + 1);
+  timeline.set_number(log_.GetTimeline(base.index).number() + 1);
   timeline.set_id(MixBits(config_.boot_nonce + term()));
-  timeline.set_forced_count(previous.forced_count());
   *timeline.mutable_base_position() = EncodePosition(base.GetPosition());
   if (config_.complete_timeline) config_.complete_timeline(log_, timeline);
   return timeline;

@@ -142,7 +142,7 @@ void FinishRecovery(const ServiceDirectories& directories) {
   Membership membership = ReadMembership(directories.gateway).value_or(Membership{.node = node});
   membership.placement = plan.placement();
   membership.history = plan.history();
-  // As in NodeContext::GetFirstReleaseRevision, which ignores a log that has a timeline.
+  // As in FirstReleaseEvidence::GetMapRevision, which ignores a log that has a timeline.
   if (std::optional<uint64_t>& revision = membership.first_release_revision)
     revision = std::max(*revision, recovery.own_recovery_count() << kRevisionBitsPerRecovery);
   WriteMembership(directories.gateway, membership);

@@ -10,11 +10,12 @@
 #include "io/slot_checkpoint.h"
 #include "log/diverged_log.h"
 #include "log/history_guard.h"
-#include "log/log_comparison.h"
+#include "log/history_merge.h"
 #include "log/log_header.h"
 #include "log/log_state.h"
 #include "log/segment_store.h"
 #include "recovery/recovery.h"
+#include "upgrade/forced_recovery.h"
 
 namespace spantree {
 namespace {

@@ -1,6 +1,6 @@
 // The nodes verify a checkpoint of an earlier release by comparing the files of the slot's replicas
-// (cluster/member/checkpoint_comparison.h). A plan removes the lost replicas from the map, so that
-// comparison then passes with too few files. This file applies its rules to the previous map.
+// (upgrade/checkpoints/checkpoint_comparison.h). A plan removes the lost replicas from the map, so
+// that comparison then passes with too few files. This file applies its rules to the previous map.
 #include "recovery/slot_verification.h"
 
 #include <fmt/ranges.h>
@@ -11,6 +11,7 @@
 #include "cluster/topology/slot_table.h"
 #include "graph/check.h"
 #include "recovery/loss_evidence.h"
+#include "upgrade/checkpoints/checkpoint_rules.h"
 
 namespace spantree {
 namespace {
@@ -96,8 +97,8 @@ std::optional<UnverifiedSlot> FindUnverifiedSlot(int slot, const CheckpointsByNo
                                                  const wire::StoredLogSummary& log) {
   const bool had_forced_recovery = log.history().first_release_recovery_count() > 0;
   const auto needs_comparison = [&](const Checkpoint* checkpoint) {
-    return checkpoint->is_unnamed_and_empty() ||
-           (had_forced_recovery && checkpoint->history().first_release_recovery_count() == 0);
+    return IsUnverifiedCheckpoint(log.history(), checkpoint->history(),
+                                  checkpoint->is_unnamed_and_empty());
   };
   if (!std::ranges::all_of(checkpoints | std::views::values, needs_comparison)) return std::nullopt;
   // A misplaced file is an accident of one node, but many can miss the same forced recovery.

@@ -2,7 +2,7 @@
 
 #include <ctime>
 
-#include "cluster/member/member.h"
+#include "cluster/member/reports.h"
 
 namespace spantree {
 namespace {

@@ -1,5 +1,5 @@
 // Compares the functions on histories with explicit logs, whose entries have unique ids.
-#include "raft/history.h"
+#include "log/history_merge.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,10 @@
-#include "log/log_comparison.h"
+#include "upgrade/log_comparison.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
+#include "log/history_guard.h"
 #include "log/log_state.h"
 
 namespace spantree {
@@ -46,7 +47,9 @@ RaftLog MakeLog(Entries entries, LogIndex snapshot_index = 0) {
 bool HasConflict(const RaftLog& requester, const RaftLog& peer) {
   LogComparisonStep step{MakeComparisonRequest(requester)};
   while (step.next_request) {
-    step = EvaluateComparisonReply(requester, MakeComparisonReply(peer, *step.next_request));
+    const wire::LogSummary reply =
+        MakeComparisonReply(peer, FindProvenCommitIndex(peer), *step.next_request);
+    step = EvaluateComparisonReply(requester, FindProvenCommitIndex(requester), reply);
   }
   return step.has_conflict;
 }

@@ -1,4 +1,4 @@
-/* The comparison of logs that an earlier release wrote, as in log/log_comparison.h. Each voter starts
+/* The comparison of logs that an earlier release wrote, as in upgrade/log_comparison.h. Each voter starts
  * with a log of any length, truncated anywhere. The logs can have different entries at MIXED_INDEX in
  * the same term, which Raft takes for equal. An operator may empty any log that is in a conflict.
  *

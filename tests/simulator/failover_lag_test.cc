@@ -2,7 +2,7 @@
 // the first send of a session's write until a read includes it. Computation takes no time here.
 #include <gtest/gtest.h>
 
-#include "cluster/member/member.h"
+#include "cluster/member/reports.h"
 #include "cluster/topology/cell_layout.h"
 #include "simulator/scenario.h"
 

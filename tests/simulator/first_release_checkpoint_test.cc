@@ -31,15 +31,15 @@ bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_coun
   WriteMembership(*files, membership);
 
   membership = ReadMembership(*files).value_or(Membership());
-  const NodeContext context{.first_release_revision = membership.first_release_revision,
-                            .map = ClusterMap(membership.placement),
-                            .witness = Witness(membership.history, /*is_confirmed=*/true),
+  const NodeContext context{.map = ClusterMap(membership.placement),
+                            .witness = Witness(membership.history, /*is_confirmed=*/true,
+                                               membership.first_release_revision),
                             .failure_monitor = FailureMonitor(membership.node, Timeouts())};
   const auto checkpoint = CheckpointReader::Open(*files, "slot-0.checkpoint");
   EXPECT_EQ(CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/false),
             timeline_forced_count == 1);
   EXPECT_TRUE(CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/true));
-  return context.CountMissedRecoveries(membership.history.first_release_recovery_count()) == 0;
+  return context.witness.first_release().CountMissedRecoveries(membership.history) == 0;
 }
 
 TEST(FirstReleaseCheckpointTest, OnlyANodeThatMissedAForcedRecoveryDistrustsIt) {

@@ -4,7 +4,7 @@
 // order. Competing deltas are harmless: the log commits one per epoch.
 #pragma once
 
-#include "cluster/member/member.h"
+#include "cluster/topology/service_context.h"
 #include "rpc/scatter_gather.h"
 
 namespace spantree {
@@ -12,7 +12,7 @@ namespace spantree {
 // It repeats the commit until it is destroyed, since only the log's next delta ends the run.
 class BulkCommitter {
  public:
-  BulkCommitter(Member& member, wire::StagingRequest request, DeltaRecord delta);
+  BulkCommitter(ServiceContext& service, wire::StagingRequest request, DeltaRecord delta);
 
   Version version() const { return delta_.version; }
 
@@ -22,7 +22,7 @@ class BulkCommitter {
   void HandleReply(const Result<wire::Message>& reply);
   void CommitDelta();
 
-  Member& member_;
+  ServiceContext& service_;
   const wire::StagingRequest request_;
   const DeltaRecord delta_;
   std::optional<ScatterGather> staged_slots_;  // Absent before this replica's turn.

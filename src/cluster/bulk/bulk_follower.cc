@@ -18,9 +18,9 @@ std::string EncodeBulkDelta(const Forest& forest) {
 
 bool IsBulkDelta(const DeltaRecord& delta) { return delta.payload.starts_with(kBulkDeltaMarker); }
 
-BulkFollower::ActiveRun::ActiveRun(Member& member, Version base_version,
+BulkFollower::ActiveRun::ActiveRun(ServiceContext& service, Version base_version,
                                    std::optional<Version> committed_version)
-    : run(member, base_version, committed_version), feed(base_version, member.slot_count()) {}
+    : run(service, base_version, committed_version), feed(base_version, service.slot_count()) {}
 
 void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const {
   if (active_) {
@@ -30,7 +30,7 @@ void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const
     if (!active_->run.NeedsRecords()) request.through_version = request.after_version;
     return;
   }
-  const ClusterOptions& options = member_.options();
+  const ClusterOptions& options = service_.options();
   if (has_unlimited_backlog_ && request.after_version >= required_version_ &&
       request.after_version - view.GetVersion() >
           options.min_backlog_limit_epochs * options.max_epoch_updates) {
@@ -57,14 +57,14 @@ void BulkFollower::FilterUpdates(Version history_version, std::vector<UpdateReco
   for (UpdateRecord& record : updates) {
     if (!active_ && record.bulk_role == BulkRole::kStart &&
         record.from_version != abandoned_base_version_) {
-      active_.emplace(member_, record.from_version, std::nullopt);
+      active_.emplace(service_, record.from_version, std::nullopt);
     }
     if (!active_) {
       has_unlimited_backlog_ = record.bulk_role != BulkRole::kNone;
       ++kept_count;
     } else if (active_->run.IncludesRecord(record)) {
       active_->feed.AddRecord(record,
-                              std::max(member_.options().history_bytes / 2,
+                              std::max(service_.options().history_bytes / 2,
                                        kFeedBytesPerQueuedPut * active_->run.GetMaxQueueSize()));
       active_->run.AddRecord(std::move(record));
     } else {
@@ -95,9 +95,9 @@ bool BulkFollower::PrepareForest(const ForestView& view, const DeltaRecord& delt
       (active_->run.version() == delta.version ||
        (active_->run.version() < delta.version && !active_->run.has_ended()));
   if (!can_reach_version) {
-    LogInfo(member_.runtime(), "reading the bulk run of versions ({}, {}] again", view.GetVersion(),
-            delta.version);
-    active_.emplace(member_, view.GetVersion(), delta.version);
+    LogInfo(service_.runtime(), "reading the bulk run of versions ({}, {}] again",
+            view.GetVersion(), delta.version);
+    active_.emplace(service_, view.GetVersion(), delta.version);
   }
   if (active_->run.version() != delta.version) return false;
   active_->run.EndRun();
@@ -122,8 +122,8 @@ void BulkFollower::AdvanceRun(const std::shared_ptr<const ForestView>& view,
   const Forest* forest = run.FindForest(epoch);
   if (forest == nullptr || !(run.has_ended() || is_idle)) return committer.reset();
   if (committer && committer->version() == run.version()) return;
-  committer.emplace(member_, request,
-                    DeltaRecord{epoch, run.version(), member_.node(), EncodeBulkDelta(*forest)});
+  committer.emplace(service_, request,
+                    DeltaRecord{epoch, run.version(), service_.node(), EncodeBulkDelta(*forest)});
 }
 
 void BulkFollower::AbandonRun() {
@@ -136,7 +136,7 @@ std::unique_ptr<Forest> BulkFollower::TakeForest(const DeltaRecord& delta) {
   SPANTREE_CHECK(EncodeBulkDelta(*forest) == delta.payload,
                  "the tree of a bulk run differs from the committed one: epoch={} version={}",
                  delta.epoch, delta.version);
-  LogInfo(member_.runtime(), "applied the bulk run of versions ({}, {}]: {}",
+  LogInfo(service_.runtime(), "applied the bulk run of versions ({}, {}]: {}",
           active_->run.base_version(), delta.version, active_->run.DescribePhases());
   active_.reset();
   return forest;
@@ -147,14 +147,14 @@ void BulkFollower::AnnounceRun(const ForestView& view, Address shard) const {
   if (request == nullptr) return;
   wire::Message message;
   *message.mutable_cluster()->mutable_staging_request() = *request;
-  member_.runtime().Send(shard, std::move(message));
+  service_.runtime().Send(shard, std::move(message));
 }
 
 void BulkFollower::HandleStagingRequest(const Caller& caller, const wire::StagingRequest& request) {
   staging_relay_.RecordRun(request);
   wire::Message reply;
   *reply.mutable_cluster()->mutable_staging_reply() = staging_relay_.ListStagedSlots();
-  member_.rpc().Reply(caller, std::move(reply));
+  service_.rpc().Reply(caller, std::move(reply));
 }
 
 void BulkFollower::HandleRunUpdatesRequest(const Caller& caller,
@@ -162,10 +162,10 @@ void BulkFollower::HandleRunUpdatesRequest(const Caller& caller,
                                            Version history_version) {
   staging_relay_.RecordProgress(request);
   Result<wire::RunUpdatesReply> updates = GetRunUpdates(request, history_version);
-  if (!updates) return member_.rpc().ReplyWithError(caller, updates.error());
+  if (!updates) return service_.rpc().ReplyWithError(caller, updates.error());
   wire::Message reply;
   *reply.mutable_cluster()->mutable_run_updates_reply() = std::move(*updates);
-  member_.rpc().Reply(caller, std::move(reply));
+  service_.rpc().Reply(caller, std::move(reply));
 }
 
 Result<wire::RunUpdatesReply> BulkFollower::GetRunUpdates(const wire::RunUpdatesRequest& request,

@@ -19,7 +19,7 @@ bool IsBulkDelta(const DeltaRecord& delta);
 // `view` is always the replica's committed view, and `history_version` its history's last version.
 class BulkFollower {
  public:
-  explicit BulkFollower(Member& member) : member_(member) {}
+  explicit BulkFollower(ServiceContext& service) : service_(service) {}
 
   bool has_run() const { return active_.has_value(); }
 
@@ -47,7 +47,8 @@ class BulkFollower {
 
  private:
   struct ActiveRun {
-    ActiveRun(Member& member, Version base_version, std::optional<Version> committed_version);
+    ActiveRun(ServiceContext& service, Version base_version,
+              std::optional<Version> committed_version);
 
     BulkRun run;
     BulkFeed feed;
@@ -64,7 +65,7 @@ class BulkFollower {
   Result<wire::RunUpdatesReply> GetRunUpdates(const wire::RunUpdatesRequest& request,
                                               Version history_version) const;
 
-  Member& member_;
+  ServiceContext& service_;
   StagingRelay staging_relay_;
   std::optional<ActiveRun> active_;
   std::optional<Version> abandoned_base_version_;  // Ordinary epochs take that run.

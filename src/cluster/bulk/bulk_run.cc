@@ -87,28 +87,29 @@ struct BulkRun::Tree {
   }
 };
 
-BulkRun::BulkRun(Member& member, Version base_version, std::optional<Version> committed_version)
-    : member_(member),
+BulkRun::BulkRun(ServiceContext& service, Version base_version,
+                 std::optional<Version> committed_version)
+    : service_(service),
       base_version_(base_version),
       committed_version_(committed_version),
       version_(base_version),
       queue_start_version_(base_version),
-      start_time_(member.runtime().GetTime()),
+      start_time_(service.runtime().GetTime()),
       last_record_time_(start_time_),
       tree_(std::make_shared<Tree>(Tree{.merged_version = base_version})) {}
 
 bool BulkRun::HasIdleTimeoutExpired() const {
   const auto factor =
       static_cast<int64_t>(std::max<uint64_t>(site_count_ / kSitesPerIdleTimeout, 1));
-  return member_.runtime().GetTime() - last_record_time_ >
-         member_.options().bulk_idle_timeout * factor;
+  return service_.runtime().GetTime() - last_record_time_ >
+         service_.options().bulk_idle_timeout * factor;
 }
 
 // A replica that stops reading leaves the log's streams. The first jobs are the slowest, since all
 // their sites and memory pages are new, and the rate of a run grows with the cores.
 uint64_t BulkRun::GetMaxQueueSize() const {
   const size_t factor = std::clamp<size_t>(GetComputeThreadCount(), 1, kMaxQueueFactor);
-  return GetBatchSize(factor * member_.options().min_bulk_batch_updates, site_count_);
+  return GetBatchSize(factor * service_.options().min_bulk_batch_updates, site_count_);
 }
 
 bool BulkRun::NeedsRecords() const {
@@ -122,14 +123,14 @@ bool BulkRun::IncludesRecord(const UpdateRecord& record) const {
 
 void BulkRun::AddRecord(UpdateRecord record) {
   version_ = record.version;
-  last_record_time_ = member_.runtime().GetTime();
+  last_record_time_ = service_.runtime().GetTime();
   if (record.bulk_role == BulkRole::kEnd || version_ == committed_version_) EndRun();
   queue_.push_back(std::move(record));
 }
 
 std::vector<std::string> BulkRun::TakeRecordsOfBatch() {
   const uint64_t capacity =
-      GetBatchCapacity(GetBatchSize(member_.options().min_bulk_batch_updates, site_count_));
+      GetBatchCapacity(GetBatchSize(service_.options().min_bulk_batch_updates, site_count_));
   std::vector<std::string> records;
   for (; !queue_.empty(); queue_.pop_front()) {
     if (!records.empty() && queue_.front().version - tree_->merged_version > capacity) break;
@@ -150,10 +151,10 @@ void BulkRun::StartJobIfDue(const std::shared_ptr<const ForestView>& base, bool 
   const std::shared_ptr<Tree> tree = std::move(tree_);
   const ReplacedLinks replaced_links =
       committed_version_ ? ReplacedLinks::kSelect : ReplacedLinks::kRefuse;
-  const size_t min_batch_size = member_.options().min_bulk_batch_updates;
-  member_.runtime().RunInBackground(
+  const size_t min_batch_size = service_.options().min_bulk_batch_updates;
+  service_.runtime().RunInBackground(
       Lane::kCompute,
-      [=, &runtime = member_.runtime(), records = std::move(records),
+      [=, &runtime = service_.runtime(), records = std::move(records),
        version = queue_start_version_]() mutable {
         tree->job_start_time = runtime.GetTime();
         MeasureStage(runtime, tree->add_duration,
@@ -167,7 +168,7 @@ void BulkRun::StartJobIfDue(const std::shared_ptr<const ForestView>& base, bool 
       },
       lifetime_.Guard([this, tree, base, has_backlog = !queue_.empty()] {
         tree_ = tree;
-        tree->job_end_time = member_.runtime().GetTime();
+        tree->job_end_time = service_.runtime().GetTime();
         if (tree->kruskal) site_count_ = tree->kruskal->site_count();
         if (tree->forest) site_count_ = tree->forest->GetView()->GetSummary().site_count;
         counted_version_ = queue_start_version_;
@@ -196,7 +197,7 @@ std::string BulkRun::DescribePhases() const {
       to_seconds(last_record_time_ - start_time_),
       to_seconds(tree_->job_start_time - last_record_time_),
       to_seconds(tree_->job_end_time - tree_->job_start_time),
-      to_seconds(member_.runtime().GetTime() - tree_->job_end_time),
+      to_seconds(service_.runtime().GetTime() - tree_->job_end_time),
       to_seconds(tree_->add_duration), to_seconds(tree_->merge_duration),
       to_seconds(tree_->build_duration));
 }

@@ -5,7 +5,7 @@
 #include <deque>
 #include <memory>
 
-#include "cluster/member/member.h"
+#include "cluster/topology/service_context.h"
 #include "forest/forest.h"
 
 namespace spantree {
@@ -14,7 +14,7 @@ class BulkRun {
  public:
   // The run starts after `base_version`. With `committed_version` it repeats one whose epoch the
   // log has already committed.
-  BulkRun(Member& member, Version base_version, std::optional<Version> committed_version);
+  BulkRun(ServiceContext& service, Version base_version, std::optional<Version> committed_version);
 
   Version base_version() const { return base_version_; }
   // Of the last record. It decreases if a batch replaces a tree link; the run then ends before it.
@@ -49,7 +49,7 @@ class BulkRun {
   // Removes and returns the encoded puts that fit the current batch, and at least one record's.
   std::vector<std::string> TakeRecordsOfBatch();
 
-  Member& member_;
+  ServiceContext& service_;
   const Version base_version_;
   const std::optional<Version> committed_version_;
   Version version_;

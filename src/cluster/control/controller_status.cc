@@ -3,7 +3,7 @@
 
 #include "cluster/control/controller.h"
 #include "cluster/control/problems.h"
-#include "cluster/member/member.h"
+#include "cluster/member/reports.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
 #include "log/messages.h"

@@ -1,6 +1,6 @@
 #include "cluster/control/health_prober.h"
 
-#include "cluster/member/member.h"
+#include "cluster/member/reports.h"
 
 namespace spantree {
 namespace {

@@ -1,6 +1,7 @@
 #include "cluster/control/membership_agent.h"
 
 #include "cluster/history/census.h"
+#include "cluster/member/reports.h"
 #include "cluster/topology/placement.h"
 #include "io/logging.h"
 #include "raft/members.h"
@@ -36,53 +37,53 @@ const wire::PeerAddress& GetSuccessorAddress(const wire::Placement& placement, N
   return nodes[(index + 1 + rank) % nodes.size()].address();
 }
 
-wire::NodeInfo CreateOwnEntry(Member& member, const NodeContext& context) {
+wire::NodeInfo CreateOwnEntry(ServiceContext& service, const NodeContext& context) {
   wire::NodeInfo entry = context.identity.node();
-  entry.set_id(member.node());
+  entry.set_id(service.node());
   return entry;
 }
 
 }  // namespace
 
-MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
-    : member_(member),
+MembershipAgent::MembershipAgent(ServiceContext& service, NodeContext& context)
+    : service_(service),
       context_(context),
-      own_entry_(CreateOwnEntry(member, context)),
-      store_(member, context),
-      map_request_time_(member.runtime().GetTime() + member.timeouts().GetFirstReportTimeout()),
-      next_map_time_(member.runtime().GetTime()) {
-  member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
+      own_entry_(CreateOwnEntry(service, context)),
+      store_(service, context),
+      map_request_time_(service.runtime().GetTime() + service.timeouts().GetFirstReportTimeout()),
+      next_map_time_(service.runtime().GetTime()) {
+  service.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
-void MembershipAgent::RecordReportReply(const wire::ReportReply& reply) {
-  map_request_time_ = member_.runtime().GetTime() + member_.timeouts().GetReportReplyTimeout();
+void MembershipAgent::RecordReportReply(const wire::ReportReply& reply,
+                                        TimePoint report_send_time) {
+  map_request_time_ = service_.runtime().GetTime() + service_.timeouts().GetReportReplyTimeout();
   store_.ConfirmWitness();
   if (!reply.has_recent_majority()) return;
   // The relays delay a report by less than this. A later reply may have waited for a paused
   // process.
-  const Duration timeout = 3 * GetReportInterval(member_.placement());
-  const TimePoint contact_time =
-      std::min(member_.runtime().GetTime(), member_.report_send_time() + timeout);
+  const Duration timeout = 3 * GetReportInterval(service_.placement());
+  const TimePoint contact_time = std::min(service_.runtime().GetTime(), report_send_time + timeout);
   // Without a leader of this history, the map could be from the files of another.
-  context_.witness.RecordLeaderContact(member_.placement().log_members().revision(),
+  context_.witness.RecordLeaderContact(service_.placement().log_members().revision(),
                                        contact_time + timeout);
 }
 
 bool MembershipAgent::HasLeader() const {
-  return context_.witness.HasLeader(member_.runtime().GetTime());
+  return context_.witness.HasLeader(service_.runtime().GetTime());
 }
 
 void MembershipAgent::RunPeriodicTasks() {
-  member_.runtime().Schedule(kNoticeInterval, [this] { RunPeriodicTasks(); });
+  service_.runtime().Schedule(kNoticeInterval, [this] { RunPeriodicTasks(); });
   const auto placement = context_.map.GetPlacement();
   store_.StoreChanges();
-  const wire::NodeInfo* entry = FindNode(*placement, member_.node());
+  const wire::NodeInfo* entry = FindNode(*placement, service_.node());
   if (entry == nullptr) return;
   UpdateOwnEntry(*placement, *entry);
   SendNotices(*placement);
   if (newer_map_source_) {
     RequestMapFrom(*std::exchange(newer_map_source_, std::nullopt), *placement);
-  } else if (member_.runtime().GetTime() >= map_request_time_) {
+  } else if (service_.runtime().GetTime() >= map_request_time_) {
     RequestNewerMap(*placement);
   }
 }
@@ -104,8 +105,8 @@ void MembershipAgent::UpdateOwnEntry(const wire::Placement& placement,
       std::exchange(is_updating_entry_, true)) {
     return;
   }
-  member_.log().CallLeader(CreateRequest(placement), CallKind::kRepeatable,
-                           [this](const auto&) { is_updating_entry_ = false; });
+  service_.log().CallLeader(CreateRequest(placement), CallKind::kRepeatable,
+                            [this](const auto&) { is_updating_entry_ = false; });
 }
 
 // Asks the nodes that follow this one in the table, then the seeds, one per call.
@@ -113,30 +114,30 @@ void MembershipAgent::RequestNewerMap(const wire::Placement& placement) {
   const auto& seeds = context_.identity.plan().seeds();
   const auto rank = static_cast<int>(map_request_count_++ % (kNeighborCount + seeds.size()));
   const wire::PeerAddress& address = rank < kNeighborCount
-                                         ? GetSuccessorAddress(placement, member_.node(), rank)
+                                         ? GetSuccessorAddress(placement, service_.node(), rank)
                                          : seeds[rank - kNeighborCount];
   RequestMapFrom(address, placement);
 }
 
 void MembershipAgent::RequestMapFrom(const wire::PeerAddress& address,
                                      const wire::Placement& placement) {
-  member_.rpc().Call(RegisterAlias(member_.runtime(), address), CreateRequest(placement),
-                     kJoinCallTimeout, [this, address](const Result<wire::Message>& reply) {
-                       if (reply) {
-                         context_.map.Update(
-                             member_.runtime(),
-                             reply->cluster().membership().join_reply().placement());
-                       } else if (reply.error().code == wire::INVALID_ARGUMENT) {
-                         ReportOtherCluster(address);
-                       }
-                     });
+  service_.rpc().Call(RegisterAlias(service_.runtime(), address), CreateRequest(placement),
+                      kJoinCallTimeout, [this, address](const Result<wire::Message>& reply) {
+                        if (reply) {
+                          context_.map.Update(
+                              service_.runtime(),
+                              reply->cluster().membership().join_reply().placement());
+                        } else if (reply.error().code == wire::INVALID_ARGUMENT) {
+                          ReportOtherCluster(address);
+                        }
+                      });
 }
 
 // Each node notifies its successors in the table, so that no emptied member founds a cluster. In a
 // large cluster only a few nodes notify the seeds and the log members. Those include nodes without
 // the log role, since the receivers may be all of the log members.
 void MembershipAgent::SendNotices(const wire::Placement& placement) {
-  const NodeId self = member_.node();
+  const NodeId self = service_.node();
   std::vector<wire::PeerAddress> addresses;
   addresses.reserve(kNotifiedSuccessorCount);
   for (int rank = 0; rank < kNotifiedSuccessorCount; ++rank) {
@@ -159,7 +160,7 @@ void MembershipAgent::SendNotices(const wire::Placement& placement) {
   for (const wire::PeerAddress& address : addresses) {
     if (!notified_addresses.insert(GetAddressKey(address)).second) continue;
     notice.set_lists_receiver(FindNodeByAddress(placement, address) != nullptr);
-    member_.runtime().Send(RegisterAlias(member_.runtime(), address), message);
+    service_.runtime().Send(RegisterAlias(service_.runtime(), address), message);
   }
 }
 
@@ -176,7 +177,7 @@ void MembershipAgent::HandleNotice(const wire::ClusterNotice& notice) {
   ReportOtherCluster(notice.sender());
   if (!notice.lists_receiver()) return;
   context_.witness.RecordForeignClaim(
-      {DescribeOtherCluster(notice.sender()), member_.runtime().GetTime(), notice.has_leader()});
+      {DescribeOtherCluster(notice.sender()), service_.runtime().GetTime(), notice.has_leader()});
 }
 
 void MembershipAgent::HandleCensusRequest(const Caller& caller,
@@ -187,32 +188,32 @@ void MembershipAgent::HandleCensusRequest(const Caller& caller,
   reply.set_is_restored_copy(context_.IsUnconfirmedCopy());
   const wire::History history = context_.witness.GetHistory();
   if (history.timelines().empty() &&
-      context_.CountMissedRecoveries(history.first_release_recovery_count()) == 0) {
+      context_.witness.first_release().CountMissedRecoveries(history) == 0) {
     reply.set_checkpoint_version(context_.checkpoint_version.value);
   }
   const auto placement = context_.map.GetPlacement();
   if (request.placement_revision() < placement->revision()) *reply.mutable_placement() = *placement;
-  member_.rpc().Reply(caller, std::move(message));
+  service_.rpc().Reply(caller, std::move(message));
 }
 
 void MembershipAgent::HandleMessage(const Caller& caller, const wire::MembershipMessage& message) {
-  if (message.has_address_probe()) member_.rpc().Reply(caller, {});
+  if (message.has_address_probe()) service_.rpc().Reply(caller, {});
   if (message.has_cluster_notice()) HandleNotice(message.cluster_notice());
   if (message.has_census_request()) HandleCensusRequest(caller, message.census_request());
   if (!message.has_join_request()) return;
   const wire::JoinRequest& request = message.join_request();
-  if (!CheckClusterName(member_.rpc(), caller, request, context_.identity)) return;
+  if (!CheckClusterName(service_.rpc(), caller, request, context_.identity)) return;
   // An emptied node must join the successor, and not complete this generation's majority.
   if (context_.witness.has_successor() && !request.has_cluster_id()) {
-    return member_.rpc().ReplyWithError(caller,
-                                        {wire::UNAVAILABLE,
-                                         "the cluster has been recovered without it; --seeds must "
-                                         "name a node of the recovered cluster"});
+    return service_.rpc().ReplyWithError(caller,
+                                         {wire::UNAVAILABLE,
+                                          "the cluster has been recovered without it; --seeds must "
+                                          "name a node of the recovered cluster"});
   }
   if (!ReserveMapBandwidth(request))
-    return member_.rpc().Reply(caller, CreateReply(context_.witness));
+    return service_.rpc().Reply(caller, CreateReply(context_.witness));
   if (request.has_cluster_id()) return HandleJoinRequest(caller, request);
-  VerifyAddress(member_.rpc(), caller, request,
+  VerifyAddress(service_.rpc(), caller, request,
                 [this, caller, request] { HandleJoinRequest(caller, request); });
 }
 
@@ -225,7 +226,7 @@ bool MembershipAgent::ReserveMapBandwidth(const wire::JoinRequest& request) {
   }
   const wire::NodeInfo* entry = FindNodeByAddress(*placement, request.node().address());
   if (entry == nullptr || IsHub(*placement, entry->id())) return true;
-  const TimePoint now = member_.runtime().GetTime();
+  const TimePoint now = service_.runtime().GetTime();
   if (next_map_time_ > now + kMaxMapBurst) return false;
   next_map_time_ = std::max(next_map_time_, now) + kMapIntervalPerNode * placement->nodes_size();
   return true;
@@ -238,7 +239,7 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
   wire::JoinReply& reply = *AddMembership(message).mutable_join_reply();
   if (request.has_cluster_id()) {
     if (request.cluster_id() != placement->cluster_id()) {
-      return member_.rpc().ReplyWithError(caller, {wire::INVALID_ARGUMENT, "cluster_id differs"});
+      return service_.rpc().ReplyWithError(caller, {wire::INVALID_ARGUMENT, "cluster_id differs"});
     }
     if (request.placement_revision() < placement->revision()) {
       *reply.mutable_placement() = *placement;
@@ -247,7 +248,7 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
     *reply.mutable_placement() = *placement;
     *reply.mutable_history() = context_.witness.GetHistory();
   } else if (std::cmp_greater_equal(placement->nodes_size(), kMaxNodeCount)) {
-    return member_.rpc().ReplyWithError(
+    return service_.rpc().ReplyWithError(
         caller, {wire::INVALID_ARGUMENT,
                  fmt::format("the cluster has {} nodes, which is the limit", kMaxNodeCount)});
   } else if (request.has_admitting_cluster_id() &&
@@ -255,13 +256,13 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
     wire::Message forwarded;
     wire::JoinRequest& copy = *AddMembership(forwarded).mutable_join_request() = request;
     copy.set_placement_revision(placement->revision());
-    member_.log().CallLeader(std::move(forwarded), CallKind::kRepeatable, [](const auto&) {});
+    service_.log().CallLeader(std::move(forwarded), CallKind::kRepeatable, [](const auto&) {});
   }
-  member_.rpc().Reply(caller, std::move(message));
+  service_.rpc().Reply(caller, std::move(message));
 }
 
 void MembershipAgent::ReportOtherCluster(const wire::PeerAddress& address) {
-  const Runtime& runtime = member_.runtime();
+  const Runtime& runtime = service_.runtime();
   if (runtime.GetTime() < next_error_time_) return;
   next_error_time_ = runtime.GetTime() + kErrorInterval;
   WriteLogLine(Severity::kError, runtime.GetAddress(), DescribeOtherCluster(address));

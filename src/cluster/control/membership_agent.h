@@ -12,10 +12,10 @@ namespace spantree {
 
 class MembershipAgent {
  public:
-  MembershipAgent(Member& member, NodeContext& context);
+  MembershipAgent(ServiceContext& service, NodeContext& context);
 
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
-  void RecordReportReply(const wire::ReportReply& reply);
+  void RecordReportReply(const wire::ReportReply& reply, TimePoint report_send_time);
   MembershipStore& store() { return store_; }
 
  private:
@@ -34,7 +34,7 @@ class MembershipAgent {
   void ReportOtherCluster(const wire::PeerAddress& address);
   std::string DescribeOtherCluster(const wire::PeerAddress& address) const;
 
-  Member& member_;
+  ServiceContext& service_;
   NodeContext& context_;
   const wire::NodeInfo own_entry_;  // The source for CopyNodeProperties.
   MembershipStore store_;

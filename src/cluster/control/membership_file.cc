@@ -4,7 +4,7 @@
 
 #include "io/checkpoint_file.h"
 #include "io/struct_codec.h"
-#include "raft/history.h"
+#include "log/history_merge.h"
 
 namespace spantree {
 namespace {

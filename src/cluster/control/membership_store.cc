@@ -27,9 +27,9 @@ void MembershipStore::StoreChanges() {
   const bool is_restored_copy = context_.is_restored_copy && !placement;
   const bool confirms_copy = context_.is_restored_copy && placement && !stored_placement_;
   RunDiskTask<std::monostate>(
-      member_.runtime(), wire::DISK_FULL,
-      [=, &files = member_.runtime().GetFileSystem(), node = member_.node(),
-       first_release_revision = context_.GetFirstReleaseRevision()] {
+      service_.runtime(), wire::DISK_FULL,
+      [=, &files = service_.runtime().GetFileSystem(), node = service_.node(),
+       first_release_revision = context_.witness.first_release().GetMapRevision()] {
         if (has_new_map) {
           WriteMembership(files, {.node = node,
                                   .placement = *placement,
@@ -46,7 +46,7 @@ void MembershipStore::StoreChanges() {
         stored_placement_ = placement;
         stored_history_ = history;
         stored_reset_count_ = reset_count;
-        if (has_new_map && !FindNode(*placement, member_.node())) ConfirmRemoval();
+        if (has_new_map && !FindNode(*placement, service_.node())) ConfirmRemoval();
       });
 }
 
@@ -55,12 +55,12 @@ void MembershipStore::StoreChanges() {
 void MembershipStore::ConfirmRemoval() {
   is_confirming_removal_ = true;
   wire::Message request;
-  AddMembership(request).mutable_removal_confirmation()->set_node(member_.node());
-  member_.log().CallLeader(
+  AddMembership(request).mutable_removal_confirmation()->set_node(service_.node());
+  service_.log().CallLeader(
       std::move(request), CallKind::kRepeatable, [this](const Result<wire::Message>& reply) {
         is_confirming_removal_ = !reply;
         if (!reply)
-          member_.runtime().Schedule(kConfirmationRetryDelay, [this] { ConfirmRemoval(); });
+          service_.runtime().Schedule(kConfirmationRetryDelay, [this] { ConfirmRemoval(); });
       });
 }
 
@@ -69,8 +69,8 @@ void MembershipStore::StoreOutages() {
   if (outages == stored_outages_ && !has_failed_outage_write_) return;
   if (std::exchange(is_storing_outages_, true)) return;
   RunDiskTask<std::monostate>(
-      member_.runtime(), wire::DISK_FULL,
-      [outages, &files = member_.runtime().GetFileSystem()] {
+      service_.runtime(), wire::DISK_FULL,
+      [outages, &files = service_.runtime().GetFileSystem()] {
         WriteOutageFile(files, outages);
         return std::monostate();
       },
@@ -83,10 +83,10 @@ void MembershipStore::StoreOutages() {
 }
 
 void MembershipStore::LogWriteFailure(const Error& error) {
-  const TimePoint now = member_.runtime().GetTime();
+  const TimePoint now = service_.runtime().GetTime();
   if (now < next_warning_time_) return;
   next_warning_time_ = now + kWarningInterval;
-  LogWarning(member_.runtime(), "cannot store the cluster state: {}", error.message);
+  LogWarning(service_.runtime(), "cannot store the cluster state: {}", error.message);
 }
 
 // The stamp of a linearizable reply covers every earlier commit, and the next report reply has a
@@ -95,11 +95,11 @@ void MembershipStore::ConfirmWitness() {
   if (context_.witness.is_confirmed()) return;
   if (confirmation_ == Confirmation::kNotStarted) {
     confirmation_ = Confirmation::kReadingBounds;
-    member_.log().ReadBounds([this](const Result<LogBounds>& bounds) {
+    service_.log().ReadBounds([this](const Result<LogBounds>& bounds) {
       confirmation_ = bounds ? Confirmation::kAwaitingMap : Confirmation::kNotStarted;
     });
   } else if (confirmation_ == Confirmation::kAwaitingMap &&
-             FindNode(member_.placement(), member_.node())) {
+             FindNode(service_.placement(), service_.node())) {
     context_.witness.MarkConfirmed();
     StoreChanges();
   }
@@ -107,7 +107,7 @@ void MembershipStore::ConfirmWitness() {
 
 bool MembershipStore::HasStorageFailure() const {
   return has_failed_state_write_ || has_failed_outage_write_ ||
-         member_.runtime().GetFileSystem().GetActivity().IsStalled();
+         service_.runtime().GetFileSystem().GetActivity().IsStalled();
 }
 
 void MembershipStore::FillReport(wire::ServiceReport& report) const {

@@ -6,13 +6,14 @@
 // confirmed Witness, unless the file is a copy. A copy is replaced only after a confirmation too.
 #pragma once
 
-#include "cluster/member/member.h"
+#include "cluster/topology/service_context.h"
 
 namespace spantree {
 
 class MembershipStore {
  public:
-  MembershipStore(Member& member, NodeContext& context) : member_(member), context_(context) {}
+  MembershipStore(ServiceContext& service, NodeContext& context)
+      : service_(service), context_(context) {}
 
   // Call it periodically. A failed write is repeated by the next call.
   void StoreChanges();
@@ -35,7 +36,7 @@ class MembershipStore {
   void ConfirmRemoval();
   void LogWriteFailure(const Error& error);
 
-  Member& member_;
+  ServiceContext& service_;
   NodeContext& context_;
   Confirmation confirmation_ = Confirmation::kNotStarted;
   // In this boot, whose first write repairs any damage.

@@ -1,7 +1,7 @@
 #include "cluster/control/reconciler.h"
 
 #include "cluster/control/join_protocol.h"
-#include "cluster/member/member.h"
+#include "cluster/member/reports.h"
 #include "cluster/topology/node_admin.h"
 #include "cluster/topology/slot_resizer.h"
 #include "io/logging.h"

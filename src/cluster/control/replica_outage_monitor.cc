@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/member/member.h"
+#include "cluster/member/reports.h"
 
 namespace spantree {
 namespace {

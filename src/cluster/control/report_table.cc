@@ -1,7 +1,7 @@
 #include "cluster/control/report_table.h"
 
-#include "cluster/member/member.h"
 #include "cluster/member/progress_monitor.h"
+#include "cluster/member/reports.h"
 #include "cluster/topology/sizing.h"
 
 namespace spantree {

@@ -16,10 +16,10 @@ constexpr std::array kComputationMetrics = {
 
 }  // namespace
 
-EpochDriver::EpochDriver(Member& member, ForestReplica& replica)
-    : member_(member),
+EpochDriver::EpochDriver(ServiceContext& service, ForestReplica& replica)
+    : service_(service),
       replica_(replica),
-      context_{member.node(), member.options(), replica.pipeline().state(),
+      context_{service.node(), service.options(), replica.pipeline().state(),
                std::bind_front(&EpochDriver::IsAvailable, this)} {
   for (const auto& [computation, name] : kComputationMetrics)
     computation_durations_[computation] = {};
@@ -27,20 +27,20 @@ EpochDriver::EpochDriver(Member& member, ForestReplica& replica)
 }
 
 void EpochDriver::UpdateTopology() {
-  const CellLayout& layout = member_.layout();
+  const CellLayout& layout = service_.layout();
   EpochTopology& topology =
-      context_.topology = {.revision = member_.placement().revision(),
+      context_.topology = {.revision = service_.placement().revision(),
                            .takeover_order = layout.takeover_order(),
-                           .slots = member_.slots(),
-                           .max_epoch_update_count = GetMaxEpochUpdateCount(member_.placement())};
+                           .slots = service_.slots(),
+                           .max_epoch_update_count = GetMaxEpochUpdateCount(service_.placement())};
   for (const NodeId node : topology.takeover_order) {
     if (layout.IsCell(node)) topology.cells.push_back(node);
-    if (member_.IsForestServing(node)) topology.serving_nodes.push_back(node);
+    if (service_.IsForestServing(node)) topology.serving_nodes.push_back(node);
   }
 }
 
 void EpochDriver::HandleProgress() {
-  member_.failure_monitor().SetForestCurrent(replica_.IsCurrent());
+  service_.failure_monitor().SetForestCurrent(replica_.IsCurrent());
   RunEvent([this] { protocol_.HandleProgress(); });
   UpdateWatches();
 }
@@ -56,7 +56,7 @@ void EpochDriver::HandleMessage(const Caller& caller, wire::ClusterMessage messa
 
 // An action on the replica leads to a nested call.
 void EpochDriver::RunEvent(const Task& event) {
-  context_.now = member_.runtime().GetTime();
+  context_.now = service_.runtime().GetTime();
   event();
   for (EpochAction& action : std::exchange(context_.actions, {})) {
     std::visit([this](auto& alternative) { PerformAction(std::move(alternative)); }, action);
@@ -69,15 +69,15 @@ void EpochDriver::PerformAction(SendAction action) {
     ++forwarded_message_count_;
     forwarded_bytes_ += action.message.ByteSizeLong();
   }
-  member_.runtime().Send(action.destination, std::move(action.message));
+  service_.runtime().Send(action.destination, std::move(action.message));
 }
 
 void EpochDriver::PerformAction(const BroadcastAction& action) {
-  Broadcast(member_.runtime(), action.nodes, action.service, action.message, action.stripe_count);
+  Broadcast(service_.runtime(), action.nodes, action.service, action.message, action.stripe_count);
 }
 
 void EpochDriver::PerformAction(ComputeAction action) {
-  Runtime& runtime = member_.runtime();
+  Runtime& runtime = service_.runtime();
   const Computation computation = action.computation;
   const auto duration = std::make_shared<Duration>(0);
   runtime.RunInBackground(
@@ -97,7 +97,7 @@ void EpochDriver::PerformAction(PrepareAction action) {
 }
 
 void EpochDriver::PerformAction(const CommitAction& action) {
-  member_.log().CommitDelta(
+  service_.log().CommitDelta(
       *action.delta, lifetime_.Guard([this, delta = action.delta](const Result<Epoch>& result) {
         if (result) return replica_.pipeline().ConfirmDelta(delta);
         RunEvent([&] { protocol_.HandleCommitError(delta, result.error()); });
@@ -108,7 +108,7 @@ void EpochDriver::ScheduleTimer() {
   const TimePoint deadline = protocol_.GetDeadline();
   if (deadline >= (timer_times_.empty() ? TimePoint::max() : *timer_times_.begin())) return;
   timer_times_.insert(deadline);
-  Runtime& runtime = member_.runtime();
+  Runtime& runtime = service_.runtime();
   const Task handle_timer = lifetime_.Guard([this, deadline] {
     timer_times_.erase(deadline);
     RunEvent([this] { protocol_.HandleTimer(); });
@@ -119,31 +119,31 @@ void EpochDriver::ScheduleTimer() {
 }
 
 bool EpochDriver::IsAvailable(NodeId node) const {
-  if (node == member_.node()) return replica_.IsCurrent();
-  FailureMonitor& monitor = member_.failure_monitor();
+  if (node == service_.node()) return replica_.IsCurrent();
+  FailureMonitor& monitor = service_.failure_monitor();
   return !monitor.IsFailed(node) && !monitor.LacksCurrentForest(node);
 }
 
 void EpochDriver::UpdateWatches() {
   std::vector<NodeId> nodes = protocol_.ListWatchedNodes();
   // A partition may separate the coordinator from its cells, but not from its successor.
-  if (context_.forest.last_coordinator == member_.node()) {
+  if (context_.forest.last_coordinator == service_.node()) {
     std::ranges::copy(context_.topology.cells, std::back_inserter(nodes));
   }
   std::erase_if(watches_,
                 [&](const auto& entry) { return std::ranges::count(nodes, entry.first) == 0; });
   const size_t recovered_count = std::erase_if(watches_, [this](const auto& entry) {
-    return entry.second.HasFailed() && !member_.failure_monitor().IsFailed(entry.first);
+    return entry.second.HasFailed() && !service_.failure_monitor().IsFailed(entry.first);
   });
   if (recovered_count > 0) RunEvent([this] { protocol_.HandleMessageLoss(); });
-  for (const NodeId node : nodes) watches_.try_emplace(node, member_.failure_monitor(), node);
+  for (const NodeId node : nodes) watches_.try_emplace(node, service_.failure_monitor(), node);
 }
 
 void EpochDriver::FillReport(wire::ServiceReport& report) {
-  context_.now = member_.runtime().GetTime();
+  context_.now = service_.runtime().GetTime();
   auto& metrics = *report.mutable_metrics();
-  AddMetric(metrics, "is_cell", member_.layout().IsCell(member_.node()) ? 1 : 0);
-  AddMetric(metrics, "has_epoch_job", member_.layout().HasEpochJob(member_.node()) ? 1 : 0);
+  AddMetric(metrics, "is_cell", service_.layout().IsCell(service_.node()) ? 1 : 0);
+  AddMetric(metrics, "has_epoch_job", service_.layout().HasEpochJob(service_.node()) ? 1 : 0);
   AddMetric(metrics, "forwarded_messages_total", forwarded_message_count_);
   AddMetric(metrics, "forwarded_bytes_total", forwarded_bytes_);
   for (const auto& [computation, name] : kComputationMetrics) {

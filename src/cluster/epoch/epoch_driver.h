@@ -8,10 +8,10 @@ namespace spantree {
 
 class EpochDriver {
  public:
-  EpochDriver(Member& member, ForestReplica& replica);
+  EpochDriver(ServiceContext& service, ForestReplica& replica);
   EpochDriver(const EpochDriver&) = delete;
   EpochDriver& operator=(const EpochDriver&) = delete;
-  ~EpochDriver() { member_.failure_monitor().SetForestCurrent(false); }
+  ~EpochDriver() { service_.failure_monitor().SetForestCurrent(false); }
 
   // The replica has new updates or epochs.
   void HandleProgress();
@@ -32,7 +32,7 @@ class EpochDriver {
   bool IsAvailable(NodeId node) const;
   void UpdateWatches();
 
-  Member& member_;
+  ServiceContext& service_;
   ForestReplica& replica_;
   EpochContext context_;
   EpochProtocol protocol_{context_};

@@ -26,9 +26,13 @@ class ForestRebuild::TreeBuilder {
   StreamingKruskal kruskal_;
 };
 
-ForestRebuild::ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> callback)
-    : member_(member), callback_(std::move(callback)), builder_(std::make_shared<TreeBuilder>()) {
-  member_.log().ReadBounds(lifetime_.Guard([this](const Result<LogBounds>& bounds) {
+ForestRebuild::ForestRebuild(ServiceContext& service, SourceSpeedTable& source_speeds,
+                             Callback<std::unique_ptr<Forest>> callback)
+    : service_(service),
+      source_speeds_(source_speeds),
+      callback_(std::move(callback)),
+      builder_(std::make_shared<TreeBuilder>()) {
+  service_.log().ReadBounds(lifetime_.Guard([this](const Result<LogBounds>& bounds) {
     if (!bounds) return FinishRebuild(bounds.error());
     bounds_ = *bounds;
     DownloadSlot();
@@ -37,23 +41,24 @@ ForestRebuild::ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> c
 
 void ForestRebuild::DownloadSlot() {
   if (HasWholeLog()) {
-    return ReadSlotUpdates(member_, lifetime_, slot_, bounds_.base_version,
+    return ReadSlotUpdates(service_.log(), lifetime_, slot_, bounds_.base_version,
                            bounds_.last_epoch_version,
                            std::bind_front(&ForestRebuild::MergeSlot, this));
   }
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), member_.source_speeds(),
-      GetAddresses(FindSlotReplicas(member_.placement(), slot_), ServiceKind::kShard),
-      GetSlotCheckpointName(member_.placement(), slot_),
+      service_.rpc(), source_speeds_,
+      GetAddresses(FindSlotReplicas(service_.placement(), slot_), ServiceKind::kShard),
+      GetSlotCheckpointName(service_.placement(), slot_),
       CheckpointHeader{Epoch(0), bounds_.truncated_version},
-      GetCheckpointMarginBytes(member_.options()), std::bind_front(CheckSlotBlock, slot_),
+      GetCheckpointMarginBytes(service_.options()), std::bind_front(CheckSlotBlock, slot_),
       [this](const Result<CheckpointHeader>& header) {
         if (!header) return FinishRebuild(header.error());
         if (header->version > bounds_.last_epoch_version) {
           return FinishRebuild(
               Error{wire::STALE_EPOCH, "another forest replica is committing epochs"});
         }
-        ReadSlotUpdates(member_, lifetime_, slot_, header->version, bounds_.last_epoch_version,
+        ReadSlotUpdates(service_.log(), lifetime_, slot_, header->version,
+                        bounds_.last_epoch_version,
                         std::bind_front(&ForestRebuild::MergeSlot, this));
       });
 }
@@ -62,9 +67,9 @@ void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
   if (!updates) return FinishRebuild(updates.error());
   const bool is_last_slot = slot_.index() + 1 == slot_.count();
   RunDiskTask<std::unique_ptr<Forest>>(
-      member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(),
-       name = GetSlotCheckpointName(member_.placement(), slot_), slot = slot_, builder = builder_,
+      service_.runtime(), wire::INTERNAL,
+      [&files = service_.runtime().GetFileSystem(),
+       name = GetSlotCheckpointName(service_.placement(), slot_), slot = slot_, builder = builder_,
        updates = *updates, is_last_slot, has_checkpoint = !HasWholeLog(), bounds = bounds_] {
         const auto reader = has_checkpoint ? CheckpointReader::Open(files, name) : nullptr;
         if (has_checkpoint && !reader) throw IoError(fmt::format("{} became obsolete", name));
@@ -83,16 +88,16 @@ void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
 }
 
 void ForestRebuild::CommitTourReset() {
-  member_.log().CommitDelta({bounds_.last_epoch + 1, bounds_.last_epoch_version, member_.node(),
-                             std::string(kTourResetDelta)},
-                            lifetime_.Guard([this](const Result<Epoch>&) { AwaitNextDelta(); }));
+  service_.log().CommitDelta({bounds_.last_epoch + 1, bounds_.last_epoch_version, service_.node(),
+                              std::string(kTourResetDelta)},
+                             lifetime_.Guard([this](const Result<Epoch>&) { AwaitNextDelta(); }));
 }
 
 // The reset of a rival rebuild is as good as this one's, so the log decides and not the reply.
 void ForestRebuild::AwaitNextDelta() {
   const ReadRequest request{.after_version = bounds_.last_version,
                             .after_epoch = bounds_.last_epoch};
-  member_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
+  service_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
     if (!records && records.error().code == wire::HISTORY_TRUNCATED)
       return FinishRebuild(records.error());
     if (records && !records->updates.empty())

@@ -7,8 +7,8 @@
 #include <memory>
 
 #include "cluster/member/checkpointer.h"
-#include "cluster/member/slot_replay.h"
 #include "forest/forest.h"
+#include "log/slot_replay.h"
 
 namespace spantree {
 
@@ -16,7 +16,8 @@ namespace spantree {
 class ForestRebuild {
  public:
   // Fails if a slot is unavailable, or if another forest replica commits an epoch meanwhile.
-  ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> callback);
+  ForestRebuild(ServiceContext& service, SourceSpeedTable& source_speeds,
+                Callback<std::unique_ptr<Forest>> callback);
 
   // Of the log from which the forest is recomputed.
   const LogBounds& bounds() const { return bounds_; }
@@ -31,10 +32,11 @@ class ForestRebuild {
   void AwaitNextDelta();
   void FinishRebuild(Result<std::unique_ptr<Forest>> result);
 
-  Member& member_;
+  ServiceContext& service_;
+  SourceSpeedTable& source_speeds_;
   Callback<std::unique_ptr<Forest>> callback_;
   LogBounds bounds_;
-  Slot slot_{0, member_.slot_count()};
+  Slot slot_{0, service_.slot_count()};
   std::unique_ptr<CheckpointDownload> download_;
   std::shared_ptr<TreeBuilder> builder_;  // Used by one background task at a time.
   std::unique_ptr<Forest> forest_;        // Null before the last slot is merged.

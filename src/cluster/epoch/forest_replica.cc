@@ -14,27 +14,27 @@ constexpr size_t kMaxLeaderFedCellCount = 6;
 
 }  // namespace
 
-ForestReplica::ForestReplica(Member& member, Checkpointer& checkpointer,
+ForestReplica::ForestReplica(ServiceContext& service, Checkpointer& checkpointer,
                              std::unique_ptr<Forest> forest, const LogBounds& start_bounds,
                              Listener listener)
-    : member_(member),
+    : service_(service),
       checkpointer_(checkpointer),
       start_bounds_(start_bounds),
       listener_(std::move(listener)),
-      pipeline_(member.runtime(), std::move(forest), member.options(),
+      pipeline_(service.runtime(), std::move(forest), service.options(),
                 [this] { HandleProgress(); }),
-      bulk_follower_(member) {
+      bulk_follower_(service) {
   ReadLog();
 }
 
 // Every cell is on the critical path, but under load the leader cannot feed many.
 bool ForestReplica::PrefersLeader() const {
   if (!has_caught_up_ || last_epoch_update_count_ > kMaxLeaderFedEpochUpdates) return false;
-  const CellLayout& layout = member_.layout();
-  return pipeline_.state().last_coordinator == member_.node() ||
-         member_.placement().forest().nodes_size() <= 4 ||
-         (layout.cell_count() <= kMaxLeaderFedCellCount && layout.IsCell(member_.node()) &&
-          member_.runtime().GetTime() - last_update_time_ >= kIdleDuration);
+  const CellLayout& layout = service_.layout();
+  return pipeline_.state().last_coordinator == service_.node() ||
+         service_.placement().forest().nodes_size() <= 4 ||
+         (layout.cell_count() <= kMaxLeaderFedCellCount && layout.IsCell(service_.node()) &&
+          service_.runtime().GetTime() - last_update_time_ >= kIdleDuration);
 }
 
 void ForestReplica::ReadLog() {
@@ -43,11 +43,11 @@ void ForestReplica::ReadLog() {
                       .after_epoch = pipeline_.GetLastCommittedEpoch(),
                       .prefer_leader = PrefersLeader(),
                       .known_payload = expected_payload_,
-                      .subscription = member_.layout().HasEpochJob(member_.node())
+                      .subscription = service_.layout().HasEpochJob(service_.node())
                                           ? SubscriptionKind::kBusy
                                           : SubscriptionKind::kIdle};
   bulk_follower_.LimitRead(*view(), request);
-  member_.log().Read(request, lifetime_.Guard([this](Result<ReadResult> records) {
+  service_.log().Read(request, lifetime_.Guard([this](Result<ReadResult> records) {
     if (!ContinuesReplica(records)) return Task(listener_.on_log_discontinued)();
     if (records) return HandleRecords(*records);
     ReadLog();
@@ -63,7 +63,7 @@ bool ForestReplica::ContinuesReplica(const Result<ReadResult>& records) {
 }
 
 void ForestReplica::HandleRecords(ReadResult& records) {
-  log_contact_time_ = member_.runtime().GetTime();
+  log_contact_time_ = service_.runtime().GetTime();
   checkpointer_.RecordProgress();
   if (!records.updates.empty()) last_update_time_ = *log_contact_time_;
   std::erase_if(records.deltas, [&](const DeltaRecord& delta) {
@@ -80,8 +80,8 @@ void ForestReplica::HandleRecords(ReadResult& records) {
   if (can_read_at_once) {
     is_reading_ = false;
   } else {
-    member_.runtime().Schedule(member_.timeouts().retry_delay,
-                               lifetime_.Guard([this] { ReadLog(); }));
+    service_.runtime().Schedule(service_.timeouts().retry_delay,
+                                lifetime_.Guard([this] { ReadLog(); }));
   }
   TrackLag(records.bounds.last_epoch, !records.deltas.empty() || pipeline_.GetQueueLength() > 0);
   if (starts_with_bulk_delta()) return ApplyBulkDelta(records.deltas.front());
@@ -109,7 +109,7 @@ void ForestReplica::HandleProgress() {
   if (!has_caught_up_ && !is_behind_ && view()->GetEpoch() >= start_bounds_.last_epoch) {
     has_caught_up_ = true;
     pipeline_.FinishReplay();
-    LogInfo(member_.runtime(), "serving at version {}", view()->GetVersion());
+    LogInfo(service_.runtime(), "serving at version {}", view()->GetVersion());
   }
   listener_.on_progress();
   pipeline_.StartCompactionIfDue(/*may_be_idle=*/bulk_follower_.GetSiteCount() == 0);
@@ -119,7 +119,7 @@ void ForestReplica::HandleProgress() {
 // Lag is the time until this replica starts to apply an epoch after learning of it, so it needs
 // only the local clock, and one large delta is no lag.
 void ForestReplica::TrackLag(Epoch last_epoch, bool has_next_delta) {
-  const TimePoint now = member_.runtime().GetTime();
+  const TimePoint now = service_.runtime().GetTime();
   const Epoch epoch = view()->GetEpoch() + (has_next_delta ? 1 : 0);
   if (epoch >= last_epoch) {
     is_behind_ = false;
@@ -144,8 +144,8 @@ void ForestReplica::WriteCheckpointIfDue() {
 }
 
 bool ForestReplica::HasLogContact() const {
-  return log_contact_time_ && member_.runtime().GetTime() - *log_contact_time_ <
-                                  member_.timeouts().GetLogContactTimeout();
+  return log_contact_time_ && service_.runtime().GetTime() - *log_contact_time_ <
+                                  service_.timeouts().GetLogContactTimeout();
 }
 
 bool ForestReplica::CanAnswerReads() const {
@@ -164,10 +164,10 @@ void ForestReplica::FillReport(wire::ServiceReport& report) const {
   replica.set_is_serving(IsCurrent());
   replica.set_version(view()->GetVersion().value);
   replica.set_replayed_version(view()->GetVersion().value);
-  replica.set_memory_bytes(CountSites() * kMemoryBytesPerSite + member_.options().history_bytes);
+  replica.set_memory_bytes(CountSites() * kMemoryBytesPerSite + service_.options().history_bytes);
   replica.set_accounted_version(
       bulk_follower_.GetCountedVersion().value_or(view()->GetVersion()).value);
-  report.set_is_coordinator(pipeline_.state().last_coordinator == member_.node());
+  report.set_is_coordinator(pipeline_.state().last_coordinator == service_.node());
 
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "epoch", view()->GetEpoch().value);

@@ -17,7 +17,7 @@ class ForestReplica {
   };
 
   // The replica answers nothing before it reaches the last epoch of `start_bounds`.
-  ForestReplica(Member& member, Checkpointer& checkpointer, std::unique_ptr<Forest> forest,
+  ForestReplica(ServiceContext& service, Checkpointer& checkpointer, std::unique_ptr<Forest> forest,
                 const LogBounds& start_bounds, Listener listener);
 
   const std::shared_ptr<const ForestView>& view() const { return pipeline_.state().view; }
@@ -57,7 +57,7 @@ class ForestReplica {
   void TrackLag(Epoch last_epoch, bool has_next_delta);
   void WriteCheckpointIfDue();
 
-  Member& member_;
+  ServiceContext& service_;
   Checkpointer& checkpointer_;
   const LogBounds start_bounds_;
   const Listener listener_;

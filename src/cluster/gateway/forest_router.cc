@@ -31,7 +31,7 @@ void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
                         Callback<ForestReply> callback) {
   const Duration remaining_time = arrival_time + kReplicaTimeout +
                                   GetSlotRoundTimeout(request.analysis()) -
-                                  member_.runtime().GetTime();
+                                  service_.runtime().GetTime();
   if (remaining_time <= Duration()) {
     return callback(Error{wire::UNAVAILABLE, "the read timed out while it waited for the log"});
   }
@@ -66,26 +66,27 @@ void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
 
 std::vector<NodeId> ForestRouter::ListForests() const {
   // Each gateway starts at a different read replica, which spreads the load.
-  const auto& replicas = member_.placement().forest().nodes();
-  const NodeId self = member_.node();
+  const auto& replicas = service_.placement().forest().nodes();
+  const NodeId self = service_.node();
   std::vector<NodeId> forests;
   std::ranges::rotate_copy(replicas, replicas.begin() + static_cast<int>(self % replicas.size()),
                            std::back_inserter(forests));
-  std::erase_if(forests, [&](NodeId node) { return member_.layout().HasEpochJob(node); });
-  if (kMaxNodesPerReadReplica * std::ssize(forests) < member_.placement().nodes_size())
+  std::erase_if(forests, [&](NodeId node) { return service_.layout().HasEpochJob(node); });
+  if (kMaxNodesPerReadReplica * std::ssize(forests) < service_.placement().nodes_size())
     forests.clear();
-  if (FindReplica(member_.placement().forest(), self)) forests.push_back(self);
+  if (FindReplica(service_.placement().forest(), self)) forests.push_back(self);
   // Failed replicas do not count, so the search widens during a partial partition.
   size_t nearby_count = 0;
-  for (const NodeId node : member_.ListNearbyForests(SIZE_MAX)) {
+  for (const NodeId node : service_.ListNearbyForests(SIZE_MAX)) {
     if (nearby_count >= kNearbyForestCount) break;
     forests.push_back(node);
-    if (!member_.IsForestServing(node) || !member_.failure_monitor().IsFailed(node)) ++nearby_count;
+    if (!service_.IsForestServing(node) || !service_.failure_monitor().IsFailed(node))
+      ++nearby_count;
   }
   // In a partition only this node's replica is reachable. Without a read lease it is last.
-  const bool has_view = published_view_.GetView(member_.runtime().GetTime()) != nullptr;
+  const bool has_view = published_view_.GetView(service_.runtime().GetTime()) != nullptr;
   std::ranges::stable_sort(forests, {}, [&](NodeId node) {
-    return std::pair((node == self) != has_view, !member_.IsForestServing(node));
+    return std::pair((node == self) != has_view, !service_.IsForestServing(node));
   });
   return forests;
 }
@@ -94,8 +95,8 @@ ReplyAction ForestRouter::ReviewReply(const std::shared_ptr<OpenRead>& read, Nod
                                       const Result<wire::Message>& reply) {
   if (reply || reply.error().code == wire::TOO_LARGE) return ReplyAction::kComplete;
   const wire::ErrorCode code = reply.error().code;
-  if (code == wire::UNAVAILABLE && node != member_.node()) {
-    balancer_.PenalizeNode(node, member_.timeouts().GetBusyTimeout());
+  if (code == wire::UNAVAILABLE && node != service_.node()) {
+    balancer_.PenalizeNode(node, service_.timeouts().GetBusyTimeout());
   }
   if (code == wire::SNAPSHOT_EXPIRED || (code == wire::HISTORY_TRUNCATED && read->reads_history)) {
     read->truncation = reply.error();
@@ -112,10 +113,11 @@ ReplyAction ForestRouter::ReviewReply(const std::shared_ptr<OpenRead>& read, Nod
 // stopped serving will not return with them, but one that this node cannot reach may have them.
 std::optional<NodeId> ForestRouter::FindPossibleSource(const OpenRead& read) const {
   // A node that has restarted in a partition knows of no serving replica.
-  const bool needs_reply = read.truncation->code == wire::SNAPSHOT_EXPIRED &&
-                           read.truncated_nodes.size() < GetSnapshotReadQuorum(member_.placement());
+  const bool needs_reply =
+      read.truncation->code == wire::SNAPSHOT_EXPIRED &&
+      read.truncated_nodes.size() < GetSnapshotReadQuorum(service_.placement());
   for (const NodeId node : ListForests()) {
-    if ((needs_reply || member_.IsForestServing(node)) && !read.truncated_nodes.contains(node))
+    if ((needs_reply || service_.IsForestServing(node)) && !read.truncated_nodes.contains(node))
       return node;
   }
   return std::nullopt;
@@ -131,22 +133,22 @@ Error ForestRouter::ExplainFailure(const OpenRead& read, Error error) const {
             "the forest replica on node {} did not answer, and may retain what another lacks: {}",
             *source, read.truncation->message)};
   }
-  if (error.code == wire::UNAVAILABLE && !member_.wait_reason().empty()) {
-    error.message += "; " + member_.wait_reason();
+  if (error.code == wire::UNAVAILABLE && !service_.wait_reason().empty()) {
+    error.message += "; " + service_.wait_reason();
   }
   return error;
 }
 
 void ForestRouter::ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
                           Callback<ForestReply> callback) {
-  member_.rpc().Call({node, kReadService}, MakeRequestMessage(std::move(request)), timeout,
-                     [node, callback = std::move(callback)](Result<wire::Message> reply) {
-                       if (reply)
-                         return callback(ForestReply{node, std::move(*reply->mutable_cluster())});
-                       Error error = reply.error();
-                       if (error.code == wire::TIMEOUT) error.code = wire::UNAVAILABLE;
-                       callback(std::move(error));
-                     });
+  service_.rpc().Call({node, kReadService}, MakeRequestMessage(std::move(request)), timeout,
+                      [node, callback = std::move(callback)](Result<wire::Message> reply) {
+                        if (reply)
+                          return callback(ForestReply{node, std::move(*reply->mutable_cluster())});
+                        Error error = reply.error();
+                        if (error.code == wire::TIMEOUT) error.code = wire::UNAVAILABLE;
+                        callback(std::move(error));
+                      });
 }
 
 }  // namespace spantree

@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "cluster/member/member.h"
 #include "cluster/member/published_view.h"
+#include "cluster/topology/service_context.h"
 #include "rpc/balancer.h"
 
 namespace spantree {
@@ -16,8 +16,8 @@ struct ForestReply {
 
 class ForestRouter {
  public:
-  ForestRouter(Member& member, const PublishedView& published_view)
-      : member_(member), published_view_(published_view) {}
+  ForestRouter(ServiceContext& service, const PublishedView& published_view)
+      : service_(service), published_view_(published_view) {}
 
   // Tries the replicas in turn until one answers or the read times out. The gateway received the
   // read at `arrival_time`.
@@ -26,7 +26,7 @@ class ForestRouter {
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
               Callback<ForestReply> callback);
   // Has the failure monitor check the node that would get the next read.
-  void MonitorPreferredForest() { member_.failure_monitor().ExpectReply(ListForests().front()); }
+  void MonitorPreferredForest() { service_.failure_monitor().ExpectReply(ListForests().front()); }
 
  private:
   struct OpenRead {
@@ -45,9 +45,9 @@ class ForestRouter {
   std::optional<NodeId> FindPossibleSource(const OpenRead& read) const;
   Error ExplainFailure(const OpenRead& read, Error error) const;
 
-  Member& member_;
+  ServiceContext& service_;
   const PublishedView& published_view_;
-  Balancer balancer_{member_.rpc(), member_.failure_monitor()};
+  Balancer balancer_{service_.rpc(), service_.failure_monitor()};
 };
 
 }  // namespace spantree

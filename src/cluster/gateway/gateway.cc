@@ -91,7 +91,7 @@ void Gateway::FillReport(wire::ServiceReport& report) {
 }
 
 void Gateway::HandleReportReply(const wire::ReportReply& reply) {
-  membership_.RecordReportReply(reply);
+  membership_.RecordReportReply(reply, report_send_time());
   unavailability_cause_ = reply.unavailability_cause();
   tree_position_ = layout().tree_position();
   // This node monitors only its current parent, so a dead successor would cost a second timeout.

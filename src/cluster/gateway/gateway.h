@@ -8,6 +8,7 @@
 #include "cluster/gateway/read_lease_renewer.h"
 #include "cluster/gateway/site_name_cache.h"
 #include "cluster/gateway/tree_snapshot_client.h"
+#include "cluster/member/member.h"
 #include "cluster/member/published_view.h"
 #include "cluster/topology/map_transfer.h"
 #include "rpc/broadcast.h"

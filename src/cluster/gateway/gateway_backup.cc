@@ -17,27 +17,27 @@ Callback<Value> FillReply(Callback<wire::BackupReply> callback, Fill fill) {
   };
 }
 
-void ReadLayout(Member& member, Callback<wire::BackupReply> callback) {
-  const auto fill = [&member](const LogBounds& bounds, wire::BackupReply& reply) {
+void ReadLayout(ServiceContext& service, Callback<wire::BackupReply> callback) {
+  const auto fill = [&service](const LogBounds& bounds, wire::BackupReply& reply) {
     wire::BackupReply::Layout& layout = *reply.mutable_layout();
     layout.set_base_version(bounds.base_version.value);
     layout.set_truncated_version(bounds.truncated_version.value);
     layout.set_forced_recovery_count(bounds.forced_recovery_count);
     *layout.mutable_lost_versions() = bounds.lost_versions.EncodeRanges();
-    *layout.mutable_slots() = member.placement().slots();
-    layout.set_founding_slot_count(member.placement().founding_slot_count());
+    *layout.mutable_slots() = service.placement().slots();
+    layout.set_founding_slot_count(service.placement().founding_slot_count());
   };
-  member.log().ReadBounds(FillReply<LogBounds>(std::move(callback), fill));
+  service.log().ReadBounds(FillReply<LogBounds>(std::move(callback), fill));
 }
 
 // After the restore of a backup that lacks its offset, a feed would repeat all its records.
-void ReadLayoutWithoutSources(Member& member, Callback<wire::BackupReply> callback) {
+void ReadLayoutWithoutSources(ServiceContext& service, Callback<wire::BackupReply> callback) {
   wire::CatalogRequest request;
   request.mutable_find_sources();
-  member.log().CallCatalog(
-      request, [&member, callback = std::move(callback)](const Result<wire::CatalogReply>& reply) {
+  service.log().CallCatalog(
+      request, [&service, callback = std::move(callback)](const Result<wire::CatalogReply>& reply) {
         if (!reply) return callback(reply.error());
-        if (reply->sources().empty()) return ReadLayout(member, callback);
+        if (reply->sources().empty()) return ReadLayout(service, callback);
         callback(Error{wire::INVALID_ARGUMENT,
                        "the cluster has source offsets, which this client cannot store; take the "
                        "backup with the program of the nodes"});
@@ -59,7 +59,7 @@ Callback<wire::BackupReply> RefuseVersionGap(Version after_version,
   };
 }
 
-void ReadUpdates(Member& member, const wire::BackupRequest& request,
+void ReadUpdates(ServiceContext& service, const wire::BackupRequest& request,
                  Callback<wire::BackupReply> callback) {
   const Version after_version(request.updates_after_version());
   if (!request.accepts_version_gap())
@@ -76,7 +76,7 @@ void ReadUpdates(Member& member, const wire::BackupRequest& request,
       if (is_gap) return;
     }
   };
-  member.log().Read({after_version}, FillReply<ReadResult>(std::move(callback), fill));
+  service.log().Read({after_version}, FillReply<ReadResult>(std::move(callback), fill));
 }
 
 wire::CatalogRequest MarkAsFromBackup(wire::CatalogRequest request) {
@@ -84,7 +84,7 @@ wire::CatalogRequest MarkAsFromBackup(wire::CatalogRequest request) {
   return request;
 }
 
-void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transfer,
+void ForwardTransfer(ServiceContext& service, const wire::BackupRequest::Transfer& transfer,
                      const Callback<wire::BackupReply>& callback) {
   const auto handle_reply = [callback](Result<wire::Message> result) {
     wire::BackupReply reply;
@@ -96,28 +96,28 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
     }
     callback(std::move(reply));
   };
-  if (FindNode(member.placement(), transfer.node()) == nullptr) {
+  if (FindNode(service.placement(), transfer.node()) == nullptr) {
     return handle_reply(Error{wire::NOT_FOUND, fmt::format("node {} is unknown", transfer.node())});
   }
   // Even if the count is the founding one again, the client's layout may have another.
-  if (transfer.slot_count() == 0 && member.placement().founding_slot_count() > 0) {
+  if (transfer.slot_count() == 0 && service.placement().founding_slot_count() > 0) {
     return callback(Error{wire::INVALID_ARGUMENT,
                           "the cluster splits and merges its slots, which the backup command of "
                           "this release does not support; use that of the nodes' release"});
   }
   const uint32_t slot_count =
-      transfer.slot_count() > 0 ? transfer.slot_count() : member.slot_count();
+      transfer.slot_count() > 0 ? transfer.slot_count() : service.slot_count();
   const std::string name =
-      GetSlotCheckpointName(member.placement(), Slot(transfer.slot_index(), slot_count));
+      GetSlotCheckpointName(service.placement(), Slot(transfer.slot_index(), slot_count));
   const Address source{transfer.node(), ServiceKind::kShard};
   wire::Message message;
   wire::CheckpointMessage& request = *message.mutable_checkpoint() = transfer.message();
   if (request.has_open()) request.mutable_open()->set_name(name);
   if (!request.has_close()) {
-    return member.rpc().Call(source, std::move(message), member.timeouts().GetBackupBlockTimeout(),
-                             handle_reply);
+    return service.rpc().Call(source, std::move(message),
+                              service.timeouts().GetBackupBlockTimeout(), handle_reply);
   }
-  member.runtime().Send(source, std::move(message));
+  service.runtime().Send(source, std::move(message));
   handle_reply(wire::Message());
 }
 

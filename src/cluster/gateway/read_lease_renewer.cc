@@ -16,22 +16,22 @@ static_assert(kPartitionTimeout + kRenewalInterval < kLeaseDuration,
 
 }  // namespace
 
-ReadLeaseRenewer::ReadLeaseRenewer(Member& member, PublishedView& published_view)
-    : member_(member), published_view_(published_view) {
+ReadLeaseRenewer::ReadLeaseRenewer(ServiceContext& service, PublishedView& published_view)
+    : service_(service), published_view_(published_view) {
   RequestLease();
 }
 
 void ReadLeaseRenewer::RequestLease() {
-  Runtime& runtime = member_.runtime();
+  Runtime& runtime = service_.runtime();
   runtime.Schedule(kRenewalInterval, [this] { RequestLease(); });
-  if (!FindReplica(member_.placement().forest(), member_.node())) return;
+  if (!FindReplica(service_.placement().forest(), service_.node())) return;
 
   const TimePoint expiry_time = runtime.GetTime() + kLeaseDuration;
   const auto add_lease = [this, expiry_time](Version version) {
-    published_view_.AddLease({version, expiry_time}, member_.runtime().GetTime());
+    published_view_.AddLease({version, expiry_time}, service_.runtime().GetTime());
   };
   const auto has_reply = std::make_shared<bool>();
-  member_.log().ReadBounds([this, add_lease, has_reply](const Result<LogBounds>& bounds) {
+  service_.log().ReadBounds([this, add_lease, has_reply](const Result<LogBounds>& bounds) {
     *has_reply = bounds || bounds.error().code == wire::OVERLOADED;
     if (*has_reply) ++reply_count_;
     if (bounds) add_lease(bounds->last_epoch_version);
@@ -49,14 +49,14 @@ void ReadLeaseRenewer::RequestLease() {
 
 // ReadBounds gives up on a leader whose round trip exceeds the failure timeout.
 void ReadLeaseRenewer::AwaitLateReply() {
-  const std::optional<NodeId> leader = member_.log().leader();
+  const std::optional<NodeId> leader = service_.log().leader();
   if (!leader) return;
   wire::Message request;
   request.mutable_log()->mutable_bounds_request();
-  member_.rpc().Call({*leader, ServiceKind::kLog}, std::move(request),
-                     member_.timeouts().call_timeout, [this](const Result<wire::Message>& reply) {
-                       if (reply && reply->log().has_bounds()) ++reply_count_;
-                     });
+  service_.rpc().Call({*leader, ServiceKind::kLog}, std::move(request),
+                      service_.timeouts().call_timeout, [this](const Result<wire::Message>& reply) {
+                        if (reply && reply->log().has_bounds()) ++reply_count_;
+                      });
 }
 
 }  // namespace spantree

@@ -5,24 +5,24 @@
 // gateway, because a busy forest thread cannot tell that it is behind. See journal/read-leases.md.
 #pragma once
 
-#include "cluster/member/member.h"
 #include "cluster/member/published_view.h"
+#include "cluster/topology/service_context.h"
 
 namespace spantree {
 
 class ReadLeaseRenewer {
  public:
-  ReadLeaseRenewer(Member& member, PublishedView& published_view);
+  ReadLeaseRenewer(ServiceContext& service, PublishedView& published_view);
 
   // True while a lease for any version is valid. The cluster must not count as healthy then.
-  bool PermitsStaleReads() const { return member_.runtime().GetTime() < partition_lease_end_; }
+  bool PermitsStaleReads() const { return service_.runtime().GetTime() < partition_lease_end_; }
 
  private:
   // Repeats itself periodically.
   void RequestLease();
   void AwaitLateReply();
 
-  Member& member_;
+  ServiceContext& service_;
   PublishedView& published_view_;
   uint64_t reply_count_ = 0;
   TimePoint partition_lease_end_ = TimePoint::min();

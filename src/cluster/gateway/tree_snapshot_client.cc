@@ -89,13 +89,13 @@ size_t GetSnapshotReadQuorum(const wire::Placement& placement) {
 }
 
 size_t TreeSnapshotClient::GetWriteQuorum() const {
-  return std::clamp(member_.placement().forest().nodes_size(), 1, 2);
+  return std::clamp(service_.placement().forest().nodes_size(), 1, 2);
 }
 
 void TreeSnapshotClient::Call(const SnapshotCall& call, Callback<Snapshots> callback) {
   switch (call.action) {
     case SnapshotCall::Action::kCreate:
-      return CreateSnapshot(call.ttl, member_.runtime().GetTime() + kReplicaTimeout,
+      return CreateSnapshot(call.ttl, service_.runtime().GetTime() + kReplicaTimeout,
                             std::move(callback));
     case SnapshotCall::Action::kList:
       return CallReplicas(Request::LIST, {}, GetReadQuorum(), std::move(callback));
@@ -109,15 +109,15 @@ void TreeSnapshotClient::Call(const SnapshotCall& call, Callback<Snapshots> call
 void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
                                         Callback<Snapshots> callback) {
   const wire::TreeSnapshot snapshot =
-      EncodeSnapshot(Version(0), member_.runtime().GetRandom() | 1, ttl);
+      EncodeSnapshot(Version(0), service_.runtime().GetRandom() | 1, ttl);
   PinSnapshot(snapshot, [=, this, callback = std::move(callback)](Result<Snapshots> result) {
     if (result) return callback(std::move(result));
     // Some replicas may have pinned it, or may still record views for it.
     CallReplicas(Request::RELEASE, snapshot, 0, [](const Result<Snapshots>&) {});
-    if (result.error().code != wire::UNAVAILABLE || member_.runtime().GetTime() >= deadline)
+    if (result.error().code != wire::UNAVAILABLE || service_.runtime().GetTime() >= deadline)
       return callback(std::move(result));
-    member_.runtime().Schedule(member_.timeouts().probe_interval,
-                               [=, this] { CreateSnapshot(ttl, deadline, callback); });
+    service_.runtime().Schedule(service_.timeouts().probe_interval,
+                                [=, this] { CreateSnapshot(ttl, deadline, callback); });
   });
 }
 
@@ -133,7 +133,7 @@ void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
   CallReplicas(Request::PREPARE, snapshot, GetWriteQuorum(),
                [this, callback, pin_read_index](const Result<Snapshots>& result) {
                  if (!result) return callback(result.error());
-                 member_.log().ReadBounds(pin_read_index);
+                 service_.log().ReadBounds(pin_read_index);
                });
 }
 
@@ -166,7 +166,7 @@ void TreeSnapshotClient::ReleaseSnapshot(const SnapshotCall& call, Callback<Snap
 
 void TreeSnapshotClient::CallReplicas(Request::Action action, const wire::TreeSnapshot& snapshot,
                                       size_t quorum, Callback<Snapshots> callback) {
-  const auto& nodes = member_.placement().forest().nodes();
+  const auto& nodes = service_.placement().forest().nodes();
   if (nodes.empty()) return callback(Error{wire::UNAVAILABLE, "no forest replica is assigned"});
   wire::Message message;
   Request& request = *message.mutable_cluster()->mutable_forest_request()->mutable_tree_snapshot();
@@ -179,11 +179,11 @@ void TreeSnapshotClient::CallReplicas(Request::Action action, const wire::TreeSn
       const Error error{wire::UNAVAILABLE, fmt::format("node {} is unreachable", node)};
       if (const auto owner = weak_collector.lock()) owner->AddReply(node, error);
     };
-    collector->AwaitReply(node, std::make_unique<NodeWatch>(member_.failure_monitor(), node,
-                                                            member_.runtime(), record_failure));
-    member_.rpc().Call({node, ServiceKind::kQuery}, message, kReplicaTimeout,
-                       std::bind_front(&ReplyCollector::AddReply, collector, node),
-                       /*max_timeout=*/kReplicaTimeout);
+    collector->AwaitReply(node, std::make_unique<NodeWatch>(service_.failure_monitor(), node,
+                                                            service_.runtime(), record_failure));
+    service_.rpc().Call({node, ServiceKind::kQuery}, message, kReplicaTimeout,
+                        std::bind_front(&ReplyCollector::AddReply, collector, node),
+                        /*max_timeout=*/kReplicaTimeout);
   }
 }
 

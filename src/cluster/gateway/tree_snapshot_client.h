@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/gateway/api.h"
-#include "cluster/member/member.h"
+#include "cluster/topology/service_context.h"
 
 namespace spantree {
 
@@ -14,7 +14,7 @@ class TreeSnapshotClient {
  public:
   using Snapshots = std::vector<SnapshotInfo>;
 
-  explicit TreeSnapshotClient(Member& member) : member_(member) {}
+  explicit TreeSnapshotClient(ServiceContext& service) : service_(service) {}
 
   // As Api::CallSnapshots.
   void Call(const SnapshotCall& call, Callback<Snapshots> callback);
@@ -29,11 +29,11 @@ class TreeSnapshotClient {
   // with the union of their snapshots.
   void CallReplicas(wire::TreeSnapshotRequest::Action action, const wire::TreeSnapshot& snapshot,
                     size_t quorum, Callback<Snapshots> callback);
-  size_t GetReadQuorum() const { return GetSnapshotReadQuorum(member_.placement()); }
+  size_t GetReadQuorum() const { return GetSnapshotReadQuorum(service_.placement()); }
   // The replicas that hold a new snapshot, so that it survives the loss of one.
   size_t GetWriteQuorum() const;
 
-  Member& member_;
+  ServiceContext& service_;
 };
 
 }  // namespace spantree

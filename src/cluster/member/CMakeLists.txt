@@ -1,1 +1,1 @@
-spantree_add_library(member DEPENDS spantree_topology)
+spantree_add_library(member DEPENDS spantree_checkpoints)

@@ -1,13 +1,12 @@
 #include "cluster/member/checkpointer.h"
 
-#include "cluster/member/checkpoint_comparison.h"
 #include "cluster/member/diverged_checkpoint.h"
 #include "cluster/member/slot_assembly.h"
 #include "io/disk_task.h"
 #include "io/diverged_file.h"
 #include "io/logging.h"
 #include "io/slot_checkpoint.h"
-#include "raft/members.h"
+#include "upgrade/checkpoints/checkpoint_comparison.h"
 
 namespace spantree {
 
@@ -40,52 +39,6 @@ void AddUnassignedSources(const wire::Placement& placement, size_t retry_index,
 
 bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
   return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
-}
-
-bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
-  const CheckpointHeader& header = checkpoint.header();
-  return witness.ContainsState(checkpoint.history(), header.epoch, header.version);
-}
-
-// A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history.
-// The witness has the count once it has heard from a leader, or from a node that has.
-uint64_t CountUnrecordedRecoveries(const NodeContext& context) {
-  return context.witness.GetHistory().first_release_recovery_count();
-}
-
-// The file may be another slot's, or contain links that a forced recovery has discarded. Only a
-// release that verifies such files writes `first_release_recovery_count` into their history.
-bool IsUnverified(const NodeContext& context, const CheckpointReader& checkpoint) {
-  return checkpoint.IsUnnamedAndEmpty() ||
-         (CountUnrecordedRecoveries(context) > 0 &&
-          checkpoint.history().first_release_recovery_count() == 0);
-}
-
-// True if the checkpoint is beyond a forced recovery of release 0.1.0 that its node has no record
-// of.
-bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
-                    const LogBounds& bounds) {
-  if (!checkpoint.history().timelines().empty()) return false;
-  const uint64_t missed_count = context.CountMissedRecoveries(CountUnrecordedRecoveries(context));
-  const bool is_before_recovery =
-      checkpoint.header().epoch <= bounds.first_release_recovery_epoch &&
-      checkpoint.header().version <= bounds.first_release_recovery_version;
-  return missed_count > (is_before_recovery ? 1 : 0);
-}
-
-// A voter that ran after the recovery has it in its log. Any other node has only its cluster map,
-// which release 0.1.0 stored up to a second late.
-bool IsDiscarded(const NodeContext& context, NodeId node, const CheckpointReader& checkpoint,
-                 const LogBounds& bounds) {
-  return MayBeDiscarded(context, checkpoint, bounds) &&
-         IsVoter(context.map.GetPlacement()->log_members(), node);
-}
-
-ComparisonCause GetComparisonCause(const NodeContext& context, const CheckpointReader& checkpoint,
-                                   const LogBounds& bounds) {
-  if (CountUnrecordedRecoveries(context) == 0) return ComparisonCause::kEmptyFile;
-  return MayBeDiscarded(context, checkpoint, bounds) ? ComparisonCause::kForcedRecoveryAfterMap
-                                                     : ComparisonCause::kForcedRecovery;
 }
 
 // Reads one block per step. The lane runs the steps in sequence, so they can share this object.
@@ -126,55 +79,15 @@ class CheckpointVerifier {
 
 }  // namespace
 
-bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
-                        bool is_for_comparison) {
-  return (is_for_comparison || !IsUnverified(context, checkpoint)) &&
-         IsInHistory(context.witness, checkpoint);
-}
-
-void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names, const Witness& witness) {
-  for (const std::string& name : file_system.ListFiles()) {
-    if (!name.ends_with(".checkpoint") || kept_names.contains(name)) continue;
-    try {
-      const auto reader = CheckpointReader::Open(file_system, name);
-      if (!reader || reader->header().version >= version) continue;
-      if (IsInHistory(witness, *reader)) {
-        file_system.RemoveFile(name);
-      } else {
-        RenameDivergedFile(file_system, name);
-      }
-    } catch (const IoError&) {
-      continue;
-    }
-  }
-}
-
-uint64_t GetCheckpointMarginBytes(const ClusterOptions& options) {
-  return options.log.min_free_disk_bytes / 2;
-}
-
-uint64_t ComputeCheckpointReserve(const ReplicaReports& replicas) {
-  uint64_t total_bytes = 0;
-  uint64_t max_bytes = 0;
-  uint64_t used_bytes = 0;
-  for (const wire::ReplicaReport& replica : replicas) {
-    total_bytes += replica.checkpoint_bytes();
-    max_bytes = std::max(max_bytes, replica.checkpoint_bytes());
-    used_bytes += replica.disk_bytes();
-  }
-  // A checkpoint is removed only when its successor is complete.
-  return std::max(total_bytes + max_bytes, used_bytes) - used_bytes;
-}
-
 std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind service) {
   std::vector<Address> addresses;
   for (const NodeId node : replicas.nodes()) addresses.push_back({node, service});
   return addresses;
 }
 
-Checkpointer::Checkpointer(Member& member, std::string name, std::optional<Slot> slot)
-    : member_(member), name_(std::move(name)), slot_(slot) {
+Checkpointer::Checkpointer(ServiceContext& service, CheckpointStore& store, std::string name,
+                           std::optional<Slot> slot)
+    : service_(service), store_(store), name_(std::move(name)), slot_(slot) {
   Claim({});
   RestartInterval();
 }
@@ -188,13 +101,13 @@ void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
   assembly_.reset();
   is_writing_ = false;
   Claim({});
-  member_.log().ReadBounds(lifetime_.Guard([this, callback](const Result<LogBounds>& bounds) {
+  service_.log().ReadBounds(lifetime_.Guard([this, callback](const Result<LogBounds>& bounds) {
     if (!bounds) {
-      member_.runtime().Schedule(
+      service_.runtime().Schedule(
           50ms, lifetime_.Guard([this, callback] { FindRecoveryPoint(callback); }));
       return;
     }
-    if (local_retry_time_ && member_.runtime().GetTime() < *local_retry_time_) {
+    if (local_retry_time_ && service_.runtime().GetTime() < *local_retry_time_) {
       Download(*bounds, callback);
     } else {
       OpenLocalFile(*bounds, callback);
@@ -210,18 +123,19 @@ CheckpointHeader Checkpointer::GetMinimumHeader(const LogBounds& bounds) const {
 void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint> callback) {
   using Reader = std::shared_ptr<CheckpointReader>;
   RunDiskTask<Reader>(
-      member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
-       &context = member_.context(), node = member_.node(), bounds,
+      service_.runtime(), wire::INTERNAL,
+      [&files = service_.runtime().GetFileSystem(), name = name_, &witness = service_.witness(),
+       &context = service_.node_context(), node = service_.node(), bounds,
        minimum = GetMinimumHeader(bounds)] {
         Reader reader = CheckpointReader::Open(files, name);
-        if ((!reader || !IsInHistory(witness, *reader) || !IsAtLeast(reader->header(), minimum)) &&
+        if ((!reader || !IsCheckpointInHistory(witness, *reader) ||
+             !IsAtLeast(reader->header(), minimum)) &&
             RestoreDivergedCheckpoint(files, name, witness, minimum)) {
           reader = CheckpointReader::Open(files, name);
         }
         if (!reader) return reader;
-        if (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds) &&
-            !IsDiscarded(context, node, *reader, bounds)) {
+        if (IsCheckpointInHistory(witness, *reader) && IsCommitted(reader->header(), bounds) &&
+            !IsDiscardedCheckpoint(context, node, *reader, bounds)) {
           return reader;
         }
         throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
@@ -234,10 +148,10 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         if (!reader || !*reader || (*reader)->header().version < minimum.version ||
             (*reader)->header().epoch < minimum.epoch) {
           Download(bounds, callback);
-        } else if (IsUnverified(member_.context(), **reader)) {
+        } else if (IsUnverifiedCheckpoint(service_.node_context(), **reader)) {
           // A slot of the discarded history may have changed the tree, so that is recomputed.
           if (!slot_) return Download(bounds, callback);
-          Download(bounds, callback, GetComparisonCause(member_.context(), **reader, bounds));
+          Download(bounds, callback, GetComparisonCause(service_.node_context(), **reader, bounds));
         } else {
           wait_reason_.clear();
           callback(RecoveryPoint{*reader, bounds});
@@ -247,15 +161,13 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
 
 void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
                             std::optional<ComparisonCause> comparison_cause) {
-  // The log's updates are valid, but a slot with discarded links may have caused a wrong delta.
-  const bool needs_unverified_deltas = !slot_ && bounds.last_epoch > bounds.base_epoch &&
-                                       CountUnrecordedRecoveries(member_.context()) > 0;
-  if (bounds.truncated_version == bounds.base_version && !needs_unverified_deltas) {
+  if (bounds.truncated_version == bounds.base_version &&
+      (slot_ || !HasUnverifiedDeltas(service_.node_context(), bounds))) {
     return callback(RecoveryPoint{nullptr, bounds});
   }
 
-  const wire::Placement& placement = member_.placement();
-  const Address self = member_.runtime().GetAddress();
+  const wire::Placement& placement = service_.placement();
+  const Address self = service_.runtime().GetAddress();
   std::vector<Address> peers =
       GetAddresses(slot_ ? FindSlotReplicas(placement, *slot_) : placement.forest(), self.service);
   const std::vector<Address> assigned_peers = peers;
@@ -265,8 +177,8 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   }
   std::erase(peers, self);
   // A few serving forests suffice. Before a rebuild, all must have been asked.
-  const std::vector<NodeId> nearby_forests = member_.ListNearbyForests(8);
-  if (!slot_ && member_.IsForestServing(nearby_forests.back())) {
+  const std::vector<NodeId> nearby_forests = service_.ListNearbyForests(8);
+  if (!slot_ && service_.IsForestServing(nearby_forests.back())) {
     std::erase_if(peers,
                   [&](Address peer) { return std::ranges::count(nearby_forests, peer.node) == 0; });
   }
@@ -274,20 +186,20 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     if (slot) CheckSlotBlock(*slot, block);
   };
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), member_.source_speeds(), peers, name_, GetMinimumHeader(bounds),
-      GetCheckpointMarginBytes(member_.options()), check_block,
+      service_.rpc(), store_.source_speeds(), peers, name_, GetMinimumHeader(bounds),
+      GetCheckpointMarginBytes(service_.options()), check_block,
       [this, comparison_cause, peers, bounds,
        callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         const bool is_not_found = !header && header.error().code == wire::NOT_FOUND;
         not_found_count_ += is_not_found;
         if (header) {
-          LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
+          LogInfo(service_.runtime(), "downloaded {} at version {}", name_, header->version);
           local_retry_time_.reset();
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
         if (is_not_found && slot_ &&
-            std::cmp_equal(slot_->count(), member_.placement().next_slots_size())) {
+            std::cmp_equal(slot_->count(), service_.placement().next_slots_size())) {
           return AssembleSlot(bounds, callback);
         }
         if (comparison_cause && is_not_found) {
@@ -307,14 +219,14 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
 
 void Checkpointer::AssembleSlot(const LogBounds& bounds, Callback<RecoveryPoint> callback) {
   assembly_ = std::make_unique<SlotAssembly>(
-      member_, *slot_, GetMinimumHeader(bounds),
+      service_, store_.source_speeds(), *slot_, GetMinimumHeader(bounds),
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (!header) {
           // The report of the failure cancels the resize.
           if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
           return callback(header.error());
         }
-        LogInfo(member_.runtime(), "assembled {} at version {}", name_, header->version);
+        LogInfo(service_.runtime(), "assembled {} at version {}", name_, header->version);
         local_retry_time_.reset();
         FindRecoveryPoint(callback);
       });
@@ -323,8 +235,8 @@ void Checkpointer::AssembleSlot(const LogBounds& bounds, Callback<RecoveryPoint>
 void Checkpointer::CompareLocalFile(ComparisonCause cause, std::vector<Address> peers,
                                     const LogBounds& bounds, Callback<RecoveryPoint> callback) {
   comparison_ = std::make_unique<CheckpointComparison>(
-      member_, *slot_, name_, cause, std::move(peers), bounds,
-      GetCheckpointMarginBytes(member_.options()),
+      service_, store_.source_speeds(), *slot_, name_, cause, std::move(peers), bounds,
+      GetCheckpointMarginBytes(service_.options()),
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) return FindRecoveryPoint(callback);
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
@@ -344,14 +256,14 @@ void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) {
 
 // The replica's memory is intact, so the repair is its next checkpoint.
 void Checkpointer::StartScrub() {
-  Runtime& runtime = member_.runtime();
+  Runtime& runtime = service_.runtime();
   scrub_step_ = std::bind_front(
       &CheckpointVerifier::VerifyNextBlock,
       std::make_shared<CheckpointVerifier>(runtime.GetFileSystem(), name_, slot_, claim_.version));
   scrubber_.emplace(
-      runtime, member_.options().checkpoint_interval, [this] { return scrub_step_; },
+      runtime, service_.options().checkpoint_interval, [this] { return scrub_step_; },
       [this](const std::string& cause) {
-        member_.RecordCorruptCheckpoint();
+        store_.RecordCorruptCheckpoint();
         RejectRecoveryPoint(cause);
         Claim({});
         MakeDue();
@@ -359,8 +271,8 @@ void Checkpointer::StartScrub() {
 }
 
 void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
-  LogWarning(member_.runtime(), "{} is unusable: {}", name_, cause);
-  local_retry_time_ = member_.runtime().GetTime() + kLocalRetryDelay;
+  LogWarning(service_.runtime(), "{} is unusable: {}", name_, cause);
+  local_retry_time_ = service_.runtime().GetTime() + kLocalRetryDelay;
 }
 
 void Checkpointer::Claim(const CheckpointHeader& header) {
@@ -368,18 +280,18 @@ void Checkpointer::Claim(const CheckpointHeader& header) {
   scrubber_.reset();
   // The last close of a replaced file frees its blocks, which is too slow for this thread.
   if (scrub_step_) {
-    member_.runtime().RunInBackground(
+    service_.runtime().RunInBackground(
         Lane::kBulkDisk, [step = std::exchange(scrub_step_, nullptr)]() mutable { step = nullptr; },
         [] {});
   }
   is_due_ = false;
-  interval_updates_ = member_.options().checkpoint_interval_updates * DrawPercent() / 100;
+  interval_updates_ = service_.options().checkpoint_interval_updates * DrawPercent() / 100;
 }
 
 // A reload does not restart the interval: a replica that reloads often must still release the log.
 void Checkpointer::RestartInterval() {
-  interval_start_time_ = member_.runtime().GetTime();
-  interval_ = member_.options().checkpoint_interval * DrawPercent() / 100;
+  interval_start_time_ = service_.runtime().GetTime();
+  interval_ = service_.options().checkpoint_interval * DrawPercent() / 100;
 }
 
 bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
@@ -387,35 +299,34 @@ bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
       std::clamp<uint64_t>(slot_ ? estimated_bytes * slot_->count() / kAllSlotsBytesPerInterval
                                  : estimated_bytes / kForestBytesPerInterval,
                            1, kMaxIntervalFactor);
-  const Version required_version = member_.required_checkpoint_version();
-  return is_due_ || failure_time_.has_value() || member_.is_log_full() ||
-         (claim_.version < required_version && required_version <= version) ||
+  return is_due_ || failure_time_.has_value() ||
+         store_.IsCheckpointRequired(claim_.version, version) ||
          version >= claim_.version + interval_updates_ * factor ||
-         member_.runtime().GetTime() >=
+         service_.runtime().GetTime() >=
              interval_start_time_ + interval_ * static_cast<int64_t>(factor);
 }
 
 // The jitter keeps the replicas of one slot from writing at the same time.
 int64_t Checkpointer::DrawPercent() {
-  return 70 + static_cast<int64_t>(member_.runtime().GetRandom() % 31);
+  return 70 + static_cast<int64_t>(service_.runtime().GetRandom() % 31);
 }
 
 void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_bytes,
                               const std::function<BlockWriter()>& take_snapshot) {
-  Runtime& runtime = member_.runtime();
+  Runtime& runtime = service_.runtime();
   const TimePoint now = runtime.GetTime();
   estimated_bytes_ = estimated_bytes;
   if (is_writing_ || now < retry_time_) return;
   if (state == claim_ || !IsDue(state.version, estimated_bytes)) return;
 
   FileSystem& files = runtime.GetFileSystem();
-  const uint64_t required_bytes = estimated_bytes + GetCheckpointMarginBytes(member_.options());
+  const uint64_t required_bytes = estimated_bytes + GetCheckpointMarginBytes(service_.options());
   if (const uint64_t free_bytes = files.GetFreeBytes(); free_bytes < required_bytes) {
     return HandleWriteFailure(
         fmt::format("{} needs {} bytes, and {} are free", name_, required_bytes, free_bytes));
   }
 
-  const std::optional<wire::History> history = member_.GetOwnHistory();
+  const std::optional<wire::History> history = service_.GetOwnHistory();
   if (!history) return;
   is_writing_ = true;
   written_bytes_ = std::make_shared<std::atomic<uint64_t>>(0);
@@ -445,15 +356,15 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
 }
 
 void Checkpointer::RecordFailure(std::string_view cause) {
-  member_.RecordStorageFailure(cause);
-  if (!failure_time_) failure_time_ = member_.runtime().GetTime();
+  store_.RecordStorageFailure(cause);
+  if (!failure_time_) failure_time_ = service_.runtime().GetTime();
 }
 
 // The next attempt writes a new file from memory, so it never relies on a failed sync.
 void Checkpointer::HandleWriteFailure(std::string_view cause) {
   RecordFailure(cause);
-  retry_time_ = member_.runtime().GetTime() +
-                std::min<Duration>(5s, member_.options().replacement_timeout / 4);
+  retry_time_ = service_.runtime().GetTime() +
+                std::min<Duration>(5s, service_.options().replacement_timeout / 4);
 }
 
 void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
@@ -465,7 +376,7 @@ void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
   report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0) +
                             (assembly_ ? assembly_->GetProgressCount() : 0));
   if (!wait_reason_.empty()) report.set_wait_reason(wait_reason_);
-  if (failure_time_) report.set_stall_ms((member_.runtime().GetTime() - *failure_time_) / 1ms + 1);
+  if (failure_time_) report.set_stall_ms((service_.runtime().GetTime() - *failure_time_) / 1ms + 1);
 }
 
 }  // namespace spantree

@@ -1,33 +1,20 @@
 // The checkpoint of one forest or slot replica: finding it at start-up, writing it periodically,
 // scrubbing it, and the claim that allows the log to be truncated.
+//
+// Invariant: a claim names a durable file that this boot has completely read or written.
+// Ownership: the replica's owner has one for as long as the replica is assigned to this node.
+// Threading: the service's thread only. Files are accessed on the disk lanes.
 #pragma once
 
 #include <atomic>
 #include <memory>
-#include <set>
 #include <string>
 
-#include "cluster/member/member.h"
+#include "cluster/member/checkpoint_store.h"
 #include "io/lifetime.h"
 #include "io/scrubber.h"
 
 namespace spantree {
-
-inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
-
-// Thread-safe. A file that needs a CheckpointComparison is offered only for one.
-bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
-                        bool is_for_comparison);
-
-// Blocking. Leaves damaged files to their replicas, and only renames those that another history may
-// need.
-void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names, const Witness& witness);
-
-// What checkpoints leave free. Filling the disk would stop a log replica that shares it.
-uint64_t GetCheckpointMarginBytes(const ClusterOptions& options);
-// The further disk space that `replicas` need to write their next checkpoints, one at a time.
-uint64_t ComputeCheckpointReserve(const ReplicaReports& replicas);
 
 std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind service);
 
@@ -49,7 +36,8 @@ class Checkpointer {
  public:
   using BlockWriter = std::function<void(const BlockSink&)>;
 
-  Checkpointer(Member& member, std::string name, std::optional<Slot> slot);
+  Checkpointer(ServiceContext& service, CheckpointStore& store, std::string name,
+               std::optional<Slot> slot);
   ~Checkpointer();
 
   // Voids the claim, then finds a checkpoint that the log continues: on this disk, or else on a
@@ -90,7 +78,8 @@ class Checkpointer {
   void RecordFailure(std::string_view cause);
   void HandleWriteFailure(std::string_view cause);
 
-  Member& member_;
+  ServiceContext& service_;
+  CheckpointStore& store_;
   const std::string name_;
   const std::optional<Slot> slot_;  // Absent for a forest replica.
   CheckpointHeader claim_;

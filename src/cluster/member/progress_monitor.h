@@ -5,12 +5,9 @@
 #include <map>
 #include <optional>
 
-#include "graph/slot.h"
-#include "io/runtime.h"
+#include "cluster/member/reports.h"
 
 namespace spantree {
-
-using ReplicaReports = google::protobuf::RepeatedPtrField<wire::ReplicaReport>;
 
 inline Duration GetStallDuration(const wire::ReplicaReport& replica) {
   return std::chrono::milliseconds(replica.stall_ms());

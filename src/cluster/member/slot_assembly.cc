@@ -7,15 +7,19 @@
 
 namespace spantree {
 
-SlotAssembly::SlotAssembly(Member& member, Slot slot, CheckpointHeader minimum,
-                           Callback<CheckpointHeader> callback)
-    : member_(member), slot_(slot), minimum_(minimum), callback_(std::move(callback)) {
-  for (const Slot source : ListOverlappingSlots(slot, member.slot_count())) {
-    const std::string name = GetSlotCheckpointName(member.placement(), source);
+SlotAssembly::SlotAssembly(ServiceContext& service, SourceSpeedTable& source_speeds, Slot slot,
+                           CheckpointHeader minimum, Callback<CheckpointHeader> callback)
+    : service_(service),
+      source_speeds_(source_speeds),
+      slot_(slot),
+      minimum_(minimum),
+      callback_(std::move(callback)) {
+  for (const Slot source : ListOverlappingSlots(slot, service.slot_count())) {
+    const std::string name = GetSlotCheckpointName(service.placement(), source);
     // With this suffix, the next start removes the copy after a crash.
     sources_.push_back(
         {source, name,
-         fmt::format("{}.{:016x}{}", name, member.runtime().GetRandom(), TemporaryFile::kSuffix)});
+         fmt::format("{}.{:016x}{}", name, service.runtime().GetRandom(), TemporaryFile::kSuffix)});
   }
   DownloadSource(0);
 }
@@ -23,8 +27,8 @@ SlotAssembly::SlotAssembly(Member& member, Slot slot, CheckpointHeader minimum,
 SlotAssembly::~SlotAssembly() {
   download_.reset();
   RunDiskTask<std::monostate>(
-      member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(), sources = std::move(sources_)] {
+      service_.runtime(), wire::INTERNAL,
+      [&files = service_.runtime().GetFileSystem(), sources = std::move(sources_)] {
         for (const Source& source : sources) {
           if (files.OpenFile(source.copy_name)) files.RemoveFile(source.copy_name);
         }
@@ -42,9 +46,9 @@ void SlotAssembly::DownloadSource(size_t index) {
   const Source& source = sources_[index];
   *progress_count_ = GetProgressCount();
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), member_.source_speeds(),
-      GetAddresses(FindSlotReplicas(member_.placement(), source.slot), ServiceKind::kShard),
-      source.name, minimum_, GetCheckpointMarginBytes(member_.options()),
+      service_.rpc(), source_speeds_,
+      GetAddresses(FindSlotReplicas(service_.placement(), source.slot), ServiceKind::kShard),
+      source.name, minimum_, GetCheckpointMarginBytes(service_.options()),
       std::bind_front(CheckSlotBlock, source.slot),
       [this, index](const Result<CheckpointHeader>& header) {
         if (!header) return FinishAssembly(header);
@@ -59,7 +63,7 @@ void SlotAssembly::ReadUpdates(size_t index) {
   if (index == sources_.size()) return WriteFile();
   const Source& source = sources_[index];
   const Slot smaller_slot = source.slot.count() > slot_.count() ? source.slot : slot_;
-  ReadSlotUpdates(member_, lifetime_, smaller_slot, source.header.version, header_.version,
+  ReadSlotUpdates(service_.log(), lifetime_, smaller_slot, source.header.version, header_.version,
                   [this, index](const Result<EncodedUpdates>& updates) {
                     if (!updates) return FinishAssembly(updates.error());
                     ++*progress_count_;
@@ -69,12 +73,12 @@ void SlotAssembly::ReadUpdates(size_t index) {
 }
 
 void SlotAssembly::WriteFile() {
-  const std::optional<wire::History> history = member_.GetOwnHistory();
+  const std::optional<wire::History> history = service_.GetOwnHistory();
   if (!history) return FinishAssembly(Error{wire::NOT_FOUND, "the node has left its history"});
-  FileSystem& files = member_.runtime().GetFileSystem();
-  auto write_blocks = [&files, &context = member_.context(), slot = slot_, sources = sources_,
-                       block_size = member_.options().links_per_checkpoint_block,
-                       margin_bytes = GetCheckpointMarginBytes(member_.options()),
+  FileSystem& files = service_.runtime().GetFileSystem();
+  auto write_blocks = [&files, &context = service_.node_context(), slot = slot_, sources = sources_,
+                       block_size = service_.options().links_per_checkpoint_block,
+                       margin_bytes = GetCheckpointMarginBytes(service_.options()),
                        progress_count = progress_count_](const BlockSink& sink) {
     std::vector<Link> block;
     for (const Source& source : sources) {
@@ -106,8 +110,8 @@ void SlotAssembly::WriteFile() {
     if (!block.empty()) sink(AsBytes(block));
   };
   RunDiskTask<CheckpointHeader>(
-      member_.runtime(), wire::DISK_FULL,
-      [&files, name = GetSlotCheckpointName(member_.placement(), slot_), header = header_, history,
+      service_.runtime(), wire::DISK_FULL,
+      [&files, name = GetSlotCheckpointName(service_.placement(), slot_), header = header_, history,
        write_blocks = std::move(write_blocks)] {
         WriteCheckpoint(files, name, header, write_blocks, *history);
         return header;

@@ -8,7 +8,9 @@
 
 #include <atomic>
 
-#include "cluster/member/slot_replay.h"
+#include "cluster/topology/service_context.h"
+#include "io/checkpoint_transfer.h"
+#include "log/slot_replay.h"
 
 namespace spantree {
 
@@ -16,8 +18,8 @@ namespace spantree {
 class SlotAssembly {
  public:
   // The errors are those of CheckpointDownload and of ReadSlotUpdates.
-  SlotAssembly(Member& member, Slot slot, CheckpointHeader minimum,
-               Callback<CheckpointHeader> callback);
+  SlotAssembly(ServiceContext& service, SourceSpeedTable& source_speeds, Slot slot,
+               CheckpointHeader minimum, Callback<CheckpointHeader> callback);
   ~SlotAssembly();
 
   // Changes with each chunk that is downloaded and each block that is read.
@@ -37,7 +39,8 @@ class SlotAssembly {
   void WriteFile();
   void FinishAssembly(const Result<CheckpointHeader>& result);
 
-  Member& member_;
+  ServiceContext& service_;
+  SourceSpeedTable& source_speeds_;
   const Slot slot_;
   const CheckpointHeader minimum_;
   Callback<CheckpointHeader> callback_;

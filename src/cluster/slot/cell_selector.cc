@@ -13,30 +13,30 @@ constexpr size_t kLabelQueueLength = 12;
 void CellSelector::Call(wire::Message request, Callback<CellReply> callback) {
   if (next_cell_) cell_ = std::exchange(next_cell_, std::nullopt);
   const Duration hedge_delay =
-      member_.timeouts().GetBusyTimeout() +
+      service_.timeouts().GetBusyTimeout() +
       Timeouts::GetTransferTime(kLabelQueueLength *
                                 request.cluster().label_request().sites().size());
   CallPolicy policy{.service = ServiceKind::kForest,
                     .list_nodes = [this] { return ListCells(); },
                     .review_reply = std::bind_front(&CellSelector::ReviewReply, this),
                     .hedge_delay = hedge_delay,
-                    .timeout = hedge_delay + 2 * member_.timeouts().call_timeout,
-                    .retry_timeout = member_.timeouts().GetBusyTimeout()};
+                    .timeout = hedge_delay + 2 * service_.timeouts().call_timeout,
+                    .retry_timeout = service_.timeouts().GetBusyTimeout()};
   balancer_.Call(std::move(request), std::move(policy),
                  [this, callback = std::move(callback)](Result<NodeReply> reply) {
                    if (reply) {
                      return callback(
                          CellReply{{reply->node, ServiceKind::kForest}, std::move(reply->message)});
                    }
-                   member_.runtime().Schedule(member_.timeouts().retry_delay,
-                                              std::bind_front(callback, reply.error()));
+                   service_.runtime().Schedule(service_.timeouts().retry_delay,
+                                               std::bind_front(callback, reply.error()));
                  });
 }
 
 NodeId CellSelector::GetHomeCell() const {
-  const CellLayout& layout = member_.layout();
+  const CellLayout& layout = service_.layout();
   // Not the assigned nodes: each change of their number would give every shard a new peer.
-  const wire::ReplicaSet& replicas = member_.placement().forest();
+  const wire::ReplicaSet& replicas = service_.placement().forest();
   const NodeId forest =
       replicas.home_nodes(static_cast<int>(layout.shard_rank() % replicas.home_nodes_size()));
   return homes_ == Homes::kAllForests && !layout.HasEpochJob(forest) &&
@@ -48,13 +48,13 @@ NodeId CellSelector::GetHomeCell() const {
 // A cell that refuses is at first the only one: it may be about to finish a bulk run, of which a
 // faster cell has dropped a part. The other replicas of each slot serve in other cells meanwhile.
 std::vector<NodeId> CellSelector::ListCells() {
-  if (!cell_ || !FindReplica(member_.placement().forest(), *cell_)) cell_ = GetHomeCell();
+  if (!cell_ || !FindReplica(service_.placement().forest(), *cell_)) cell_ = GetHomeCell();
   size_t count = 2;
   if (first_refusal_time_) {
-    const Duration duration = member_.runtime().GetTime() - *first_refusal_time_;
-    count = 1 + std::min<size_t>(duration / member_.timeouts().GetCellRefusalTimeout(), 2);
+    const Duration duration = service_.runtime().GetTime() - *first_refusal_time_;
+    count = 1 + std::min<size_t>(duration / service_.timeouts().GetCellRefusalTimeout(), 2);
   }
-  std::vector<NodeId> cells = member_.ListNearbyForests(SIZE_MAX);
+  std::vector<NodeId> cells = service_.ListNearbyForests(SIZE_MAX);
   if (count <= 2) {
     std::erase(cells, *cell_);
     cells.insert(cells.begin(), *cell_);
@@ -63,14 +63,14 @@ std::vector<NodeId> CellSelector::ListCells() {
   std::vector<NodeId> available_cells;
   for (const NodeId cell : cells) {
     if (available_cells.size() == count) break;
-    if (!member_.failure_monitor().IsFailed(cell)) available_cells.push_back(cell);
+    if (!service_.failure_monitor().IsFailed(cell)) available_cells.push_back(cell);
   }
   return available_cells;
 }
 
 ReplyAction CellSelector::ReviewReply(NodeId cell, const Result<wire::Message>& reply) {
   if (!reply && reply.error().code == wire::UNAVAILABLE) {
-    if (!first_refusal_time_) first_refusal_time_ = member_.runtime().GetTime();
+    if (!first_refusal_time_) first_refusal_time_ = service_.runtime().GetTime();
     return ReplyAction::kRetry;
   }
   first_refusal_time_.reset();
@@ -84,11 +84,11 @@ void CellSelector::ProbeHomeCell() {
   if (cell_.value_or(home) == home) return;
   wire::Message probe;
   probe.mutable_cluster()->mutable_work_request();
-  member_.rpc().Call({home, ServiceKind::kForest}, std::move(probe),
-                     member_.timeouts().GetBusyTimeout(),
-                     [this, home](const Result<wire::Message>& reply) {
-                       if (reply) next_cell_ = home;
-                     });
+  service_.rpc().Call({home, ServiceKind::kForest}, std::move(probe),
+                      service_.timeouts().GetBusyTimeout(),
+                      [this, home](const Result<wire::Message>& reply) {
+                        if (reply) next_cell_ = home;
+                      });
 }
 
 }  // namespace spantree

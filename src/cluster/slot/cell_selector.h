@@ -5,7 +5,7 @@
 // each of them.
 #pragma once
 
-#include "cluster/member/member.h"
+#include "cluster/topology/service_context.h"
 
 namespace spantree {
 
@@ -19,7 +19,7 @@ class CellSelector {
   // Loading slots also spread over the replicas that have no job in the epochs.
   enum class Homes : uint8_t { kCells, kAllForests };
 
-  CellSelector(Member& member, Homes homes) : member_(member), homes_(homes) {}
+  CellSelector(ServiceContext& service, Homes homes) : service_(service), homes_(homes) {}
 
   // `request` is idempotent. Errors are paced, so the caller can retry at once.
   void Call(wire::Message request, Callback<CellReply> callback);
@@ -31,9 +31,9 @@ class CellSelector {
   std::vector<NodeId> ListCells();
   ReplyAction ReviewReply(NodeId cell, const Result<wire::Message>& reply);
 
-  Member& member_;
+  ServiceContext& service_;
   const Homes homes_;
-  Balancer balancer_{member_.rpc(), member_.failure_monitor()};
+  Balancer balancer_{service_.rpc(), service_.failure_monitor()};
   std::optional<NodeId> cell_;
   std::optional<NodeId> next_cell_;              // Replaces `cell_` at the next call.
   std::optional<TimePoint> first_refusal_time_;  // Since the last other reply.

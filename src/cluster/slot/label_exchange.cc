@@ -33,15 +33,15 @@ void LabelExchange::ExchangeLabels(Version version, size_t block_index,
     if (GetScope(received) != GetScope(labels) || labeller.IsLabelled(block_index)) continue;
     labeller.SetLabels(block_index, DecodeArray<TourPosition>(received.labels()));
   }
-  for (const NodeId node : FindSlotReplicas(member_.placement(), slot_).nodes()) {
-    if (node != member_.node()) member_.runtime().Send({node, ServiceKind::kShard}, message);
+  for (const NodeId node : FindSlotReplicas(service_.placement(), slot_).nodes()) {
+    if (node != service_.node()) service_.runtime().Send({node, ServiceKind::kShard}, message);
   }
 }
 
 // After its own share a replica takes the others' from their ends, where their owners come last.
 std::optional<size_t> LabelExchange::ChooseBlock(const SegmentLabeller& labeller) const {
-  const wire::ReplicaSet& replicas = FindSlotReplicas(member_.placement(), slot_);
-  const size_t rank = FindReplica(replicas, member_.node()).value_or(0);
+  const wire::ReplicaSet& replicas = FindSlotReplicas(service_.placement(), slot_);
+  const size_t rank = FindReplica(replicas, service_.node()).value_or(0);
   const size_t share_count = std::max(replicas.nodes_size(), 1);
   const size_t block_count = labeller.block_count();
   const size_t begin = block_count * rank / share_count;

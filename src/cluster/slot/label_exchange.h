@@ -6,14 +6,14 @@
 
 #include <map>
 
-#include "cluster/member/member.h"
+#include "cluster/topology/service_context.h"
 #include "shard/segment_labeller.h"
 
 namespace spantree {
 
 class LabelExchange {
  public:
-  LabelExchange(Member& member, Slot slot) : member_(member), slot_(slot) {}
+  LabelExchange(ServiceContext& service, Slot slot) : service_(service), slot_(slot) {}
 
   // The labels may arrive before this replica has begun to load.
   void ReceiveLabels(wire::SharedLabels labels);
@@ -27,7 +27,7 @@ class LabelExchange {
   std::optional<size_t> ChooseBlock(const SegmentLabeller& labeller) const;
 
  private:
-  Member& member_;
+  ServiceContext& service_;
   const Slot slot_;
   std::map<uint64_t, wire::SharedLabels> received_;  // By block index.
 };

@@ -1,6 +1,6 @@
 #include "cluster/slot/merge_driver.h"
 
-#include "cluster/member/member.h"
+#include "cluster/member/metrics.h"
 #include "io/checksum.h"
 
 namespace spantree {

@@ -1,7 +1,7 @@
 #include "cluster/slot/payload_cache.h"
 
 #include "cluster/codec/shared_payloads.h"
-#include "cluster/member/member.h"
+#include "cluster/member/metrics.h"
 #include "io/checksum.h"
 
 namespace spantree {

@@ -59,7 +59,8 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
     if (!FindReplica(replicas, node())) return;
     slot_order_.push_back(slot);
     if (!replicas_.contains(slot)) {
-      replicas_[slot] = std::make_unique<SlotReplica>(*this, load_sources_, load_order_, slot);
+      replicas_[slot] =
+          std::make_unique<SlotReplica>(*this, checkpoints(), load_sources_, load_order_, slot);
     }
   });
   std::ranges::stable_sort(slot_order_, {}, [&](Slot slot) {

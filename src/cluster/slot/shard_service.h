@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/member/member.h"
 #include "cluster/slot/merge_driver.h"
 #include "cluster/slot/payload_cache.h"
 #include "cluster/slot/slot_replica.h"

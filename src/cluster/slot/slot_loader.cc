@@ -1,6 +1,7 @@
 #include "cluster/slot/slot_loader.h"
 
 #include "cluster/codec/tour_codec.h"
+#include "cluster/member/progress_monitor.h"
 #include "cluster/topology/placement.h"
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
@@ -18,10 +19,10 @@ LinkBlock DecodeLinkBlock(std::string_view bytes) {
 
 }  // namespace
 
-SlotLoader::SlotLoader(Member& member, CellSelector& cells, const LoadOrder& order,
+SlotLoader::SlotLoader(ServiceContext& service, CellSelector& cells, const LoadOrder& order,
                        Checkpointer& checkpointer, SlotStager& stager, LabelExchange& exchange,
                        Slot slot, Version min_version, Listener listener)
-    : member_(member),
+    : service_(service),
       cells_(cells),
       order_(order),
       checkpointer_(checkpointer),
@@ -41,8 +42,8 @@ void SlotLoader::LoadCheckpoint() {
 
 void SlotLoader::RelabelStore(std::unique_ptr<LabelledStore> store) {
   version_ = store->version();
-  member_.log().ReadBounds(lifetime_.Guard([this, snapshot = store->links().TakeSnapshot()](
-                                               const Result<LogBounds>& bounds) {
+  service_.log().ReadBounds(lifetime_.Guard([this, snapshot = store->links().TakeSnapshot()](
+                                                const Result<LogBounds>& bounds) {
     // Links beyond the last epoch could wait forever for their labels.
     if (!bounds || version_ < bounds->truncated_version || version_ > bounds->last_epoch_version) {
       return LoadCheckpoint();
@@ -61,15 +62,15 @@ void SlotLoader::ContinueStore(std::unique_ptr<LabelledStore> store) {
 }
 
 void SlotLoader::Restart(std::string_view cause) {
-  LogWarning(member_.runtime(), "loading slot {} failed and is retried: {}", slot_.index(), cause);
+  LogWarning(service_.runtime(), "loading slot {} failed and is retried: {}", slot_.index(), cause);
   blocks_.clear();
   labeller_.reset();
   store_.reset();
   primary_load_.reset();
   label_request_.Clear();
   replayed_version_.reset();
-  member_.runtime().Schedule(member_.timeouts().GetLoadRetryDelay(),
-                             lifetime_.Guard([this] { LoadCheckpoint(); }));
+  service_.runtime().Schedule(service_.timeouts().GetLoadRetryDelay(),
+                              lifetime_.Guard([this] { LoadCheckpoint(); }));
 }
 
 void SlotLoader::RejectCheckpoint(std::string_view cause) {
@@ -80,7 +81,7 @@ void SlotLoader::RejectCheckpoint(std::string_view cause) {
 void SlotLoader::ReadBlock(const RecoveryPoint& point) {
   using Block = std::optional<std::string>;
   RunDiskTask<Block>(
-      member_.runtime(), wire::INTERNAL,
+      service_.runtime(), wire::INTERNAL,
       [reader = point.reader, slot = slot_] {
         Block block = reader ? reader->ReadBlock() : Block();
         if (block) CheckSlotBlock(slot, *block);
@@ -108,8 +109,8 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
   base_version_ = version_;
   if (stager_.base_version() == base_version_ && committed_version > base_version_) {
     if (!stager_.CompleteRun(committed_version)) {
-      return member_.runtime().Schedule(
-          member_.timeouts().retry_delay,
+      return service_.runtime().Schedule(
+          service_.timeouts().retry_delay,
           lifetime_.Guard([=, this, staged_version = stager_.version()] {
             if (stager_.version() > staged_version) checkpointer_.RecordProgress();
             SortLinks(snapshot, committed_version);
@@ -121,7 +122,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
   const auto parts = std::make_shared<std::vector<Segment>>();
   const auto blocks = std::make_shared<std::vector<LinkBlock>>(std::exchange(blocks_, {}));
   RunComputeJob(
-      [&runtime = member_.runtime(), parts, blocks, snapshot = std::move(snapshot)]() mutable {
+      [&runtime = service_.runtime(), parts, blocks, snapshot = std::move(snapshot)]() mutable {
         if (snapshot) {
           auto position = blocks->begin();
           std::exchange(snapshot, nullptr)
@@ -135,25 +136,25 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
       [this, parts, committed_version] {
         if (SharesLabels() && version_ == committed_version) {
           LinkStore links(*parts);
-          LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
+          LogInfo(service_.runtime(), "sorted the {} links of slot {} at version {}",
                   links.GetLinkCount(), slot_.index(), version_);
           listener_.on_run_sorted(version_, links);
         }
-        labeller_ = std::make_shared<SegmentLabeller>(std::move(*parts),
-                                                      member_.options().links_per_checkpoint_block);
+        labeller_ = std::make_shared<SegmentLabeller>(
+            std::move(*parts), service_.options().links_per_checkpoint_block);
         StartLabelling();
       });
 }
 
 bool SlotLoader::IsPrimary() const {
-  return FindReplica(FindSlotReplicas(member_.placement(), slot_), member_.node()) == 0;
+  return FindReplica(FindSlotReplicas(service_.placement(), slot_), service_.node()) == 0;
 }
 
 void SlotLoader::StartLabelling() {
   if (primary_load_ || SharesLabels() || !order_.IsPrimaryLoading()) return LabelNextBlock();
   checkpointer_.RecordProgress();  // A stall of the primary is reported for that replica.
-  member_.runtime().Schedule(member_.timeouts().retry_delay,
-                             lifetime_.Guard([this] { StartLabelling(); }));
+  service_.runtime().Schedule(service_.timeouts().retry_delay,
+                              lifetime_.Guard([this] { StartLabelling(); }));
 }
 
 void SlotLoader::LabelNextBlock() {
@@ -183,7 +184,7 @@ void SlotLoader::IndexSegments() {
       [this, parts] {
         const wire::LabelRequest& request = label_request_.cluster().label_request();
         auto store = std::make_unique<LabelledStore>(
-            member_.runtime(), std::move(*parts), base_version_, version_,
+            service_.runtime(), std::move(*parts), base_version_, version_,
             Epoch(request.label_epoch()), request.tour_hash());
         if (missing_tree_link_ && !store->links().FindLinks({&*missing_tree_link_, 1}).empty()) {
           missing_tree_link_.reset();  // A staged put has stored it.
@@ -194,37 +195,37 @@ void SlotLoader::IndexSegments() {
 
 void SlotLoader::RunComputeJob(Task job, Task on_complete) {
   RecordJobProgress();
-  member_.runtime().RunInBackground(Lane::kCompute, std::move(job),
-                                    lifetime_.Guard([this, on_complete = std::move(on_complete)] {
-                                      job_lifetime_.Renew();
-                                      on_complete();
-                                    }));
+  service_.runtime().RunInBackground(Lane::kCompute, std::move(job),
+                                     lifetime_.Guard([this, on_complete = std::move(on_complete)] {
+                                       job_lifetime_.Renew();
+                                       on_complete();
+                                     }));
 }
 
 // A job waits for neither a disk nor a peer, and on a large slot it exceeds the stall timeout.
 void SlotLoader::RecordJobProgress() {
   checkpointer_.RecordProgress();
-  member_.runtime().Schedule(ProgressMonitor::kStallTimeout / 4,
-                             job_lifetime_.Guard([this] { RecordJobProgress(); }));
+  service_.runtime().Schedule(ProgressMonitor::kStallTimeout / 4,
+                              job_lifetime_.Guard([this] { RecordJobProgress(); }));
 }
 
 void SlotLoader::ReadLog() {
   const Version version = store_->version();
   replayed_version_ = version;
   if (version >= std::max(cell_history_version_, min_version_) &&
-      cell_version_ - version <= member_.options().max_epoch_updates) {
+      cell_version_ - version <= service_.options().max_epoch_updates) {
     if (missing_tree_link_) {
       return RejectCheckpoint(fmt::format(
           "the checkpoint is empty, but the tree has link {} of this slot. Start a node that has "
           "the slot's own checkpoint, or restore a backup",
           *missing_tree_link_));
     }
-    LogInfo(member_.runtime(), "loaded slot {} at version {}", slot_.index(), version);
+    LogInfo(service_.runtime(), "loaded slot {} at version {}", slot_.index(), version);
     return std::function(listener_.on_loaded)(std::move(store_));
   }
   const ReadRequest request{
       .after_version = version, .through_version = cell_version_, .filter = slot_};
-  member_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
+  service_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
     if (!records && records.error().code == wire::HISTORY_TRUNCATED) {
       return Restart(records.error().message);
     }
@@ -268,7 +269,7 @@ void SlotLoader::SendLabelRequest() {
   cells_.Call(label_request_, lifetime_.Guard([this](const Result<CellReply>& labels) {
     if (labels) return HandleLabels(*labels);
     if (labels.error().code != wire::HISTORY_TRUNCATED) return SendLabelRequest();
-    if (!label_source_ || !member_.IsForestServing(label_source_->node)) {
+    if (!label_source_ || !service_.IsForestServing(label_source_->node)) {
       return Restart(labels.error().message);
     }
     SendLabelRequestToLastSource();
@@ -277,11 +278,11 @@ void SlotLoader::SendLabelRequest() {
 
 // `cells_` leaves a cell that is slow, but that may be the only one which has retained the splices.
 void SlotLoader::SendLabelRequestToLastSource() {
-  member_.rpc().Call(*label_source_, label_request_, member_.timeouts().GetLabelSourceTimeout(),
-                     lifetime_.Guard([this](Result<wire::Message> reply) {
-                       if (!reply) return Restart(reply.error().message);
-                       HandleLabels({*label_source_, std::move(*reply)});
-                     }));
+  service_.rpc().Call(*label_source_, label_request_, service_.timeouts().GetLabelSourceTimeout(),
+                      lifetime_.Guard([this](Result<wire::Message> reply) {
+                        if (!reply) return Restart(reply.error().message);
+                        HandleLabels({*label_source_, std::move(*reply)});
+                      }));
 }
 
 void SlotLoader::HandleLabels(const CellReply& labels) {

@@ -29,7 +29,7 @@ class SlotLoader {
     std::function<void(std::unique_ptr<LabelledStore>)> on_loaded;
   };
 
-  SlotLoader(Member& member, CellSelector& cells, const LoadOrder& order,
+  SlotLoader(ServiceContext& service, CellSelector& cells, const LoadOrder& order,
              Checkpointer& checkpointer, SlotStager& stager, LabelExchange& exchange, Slot slot,
              Version min_version, Listener listener);
 
@@ -70,7 +70,7 @@ class SlotLoader {
   void SendLabelRequestToLastSource();
   void HandleLabels(const CellReply& labels);
 
-  Member& member_;
+  ServiceContext& service_;
   CellSelector& cells_;
   const LoadOrder& order_;
   Checkpointer& checkpointer_;

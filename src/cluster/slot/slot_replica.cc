@@ -11,14 +11,14 @@ constexpr Duration kMaxCheckpointDelay = std::chrono::seconds(5);
 
 }  // namespace
 
-SlotReplica::SlotReplica(Member& member, CellSelector& cells, const LoadOrder& load_order,
-                         Slot slot)
-    : member_(member),
+SlotReplica::SlotReplica(ServiceContext& service, CheckpointStore& checkpoints, CellSelector& cells,
+                         const LoadOrder& load_order, Slot slot)
+    : service_(service),
       cells_(cells),
       load_order_(load_order),
       slot_(slot),
-      checkpointer_(member, GetSlotCheckpointName(member.placement(), slot), slot),
-      stager_(member, cells, slot) {
+      checkpointer_(service, checkpoints, GetSlotCheckpointName(service.placement(), slot), slot),
+      stager_(service, cells, slot) {
   CreateLoader(Version(0)).LoadCheckpoint();
 }
 
@@ -35,7 +35,7 @@ SlotLoader& SlotReplica::CreateLoader(Version min_version) {
     label_exchange_.DropReceivedLabels();
     loader_.reset();
   };
-  loader_ = std::make_unique<SlotLoader>(member_, cells_, load_order_, checkpointer_, stager_,
+  loader_ = std::make_unique<SlotLoader>(service_, cells_, load_order_, checkpointer_, stager_,
                                          label_exchange_, slot_, min_version,
                                          SlotLoader::Listener{write_checkpoint, finish_load});
   return *loader_;
@@ -60,7 +60,7 @@ bool SlotReplica::Advance(const SpliceRun& run, const wire::WorkReply::Slot& wor
   }
   if (work.must_reload()) {
     if (stager_.base_version() != store_->version()) {
-      LogWarning(member_.runtime(), "reloading slot {}: its cell has no history from version {}",
+      LogWarning(service_.runtime(), "reloading slot {}: its cell has no history from version {}",
                  slot_.index(), store_->version());
     }
     // A store that is not serving was loading until now, so its label source still has the splices.
@@ -92,8 +92,8 @@ SearchResult SlotReplica::Search(std::string_view encoded_updates, Version versi
                                  const Fragments& fragments, const ChangedLinksSink& sink) {
   attempt_updates_ = DecodeUpdates(encoded_updates);
   attempt_version_ = version;
-  member_.runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
-  return store_->links().Search(attempt_updates_, fragments, member_.options().search_mode, sink);
+  service_.runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
+  return store_->links().Search(attempt_updates_, fragments, service_.options().search_mode, sink);
 }
 
 void SlotReplica::StageRun(const wire::StagingRequest& request) {
@@ -110,7 +110,7 @@ void SlotReplica::ReceiveLabels(wire::SharedLabels labels) {
 
 void SlotReplica::WriteCheckpointIfDue() {
   // A snapshot would keep the links that the rebuild replaces in memory.
-  const TimePoint now = member_.runtime().GetTime();
+  const TimePoint now = service_.runtime().GetTime();
   if (!store_->links().IsRebuilding() || GetLinkCount() < kMinDelayedCheckpointLinkCount) {
     checkpoint_deadline_.reset();
   } else {
@@ -124,7 +124,7 @@ void SlotReplica::OfferCheckpoint(Version version, LinkStore& links) {
   checkpointer_.WriteIfDue({Epoch(0), version}, links.GetLinkCount() * sizeof(Link), [&] {
     snapshot_version_ = version;
     return [snapshot = links.TakeSnapshot(),
-            block_size = member_.options().links_per_checkpoint_block](const BlockSink& sink) {
+            block_size = service_.options().links_per_checkpoint_block](const BlockSink& sink) {
       snapshot->WriteBlocks(block_size, sink);
     };
   });

@@ -9,7 +9,8 @@ namespace spantree {
 
 class SlotReplica {
  public:
-  SlotReplica(Member& member, CellSelector& cells, const LoadOrder& load_order, Slot slot);
+  SlotReplica(ServiceContext& service, CheckpointStore& checkpoints, CellSelector& cells,
+              const LoadOrder& load_order, Slot slot);
 
   // Does nothing while the replica is loading.
   void AddState(wire::WorkRequest& request) const;
@@ -34,14 +35,14 @@ class SlotReplica {
   void WriteCheckpointIfDue();
   void OfferCheckpoint(Version version, LinkStore& links);
 
-  Member& member_;
+  ServiceContext& service_;
   CellSelector& cells_;
   const LoadOrder& load_order_;
   const Slot slot_;
   Checkpointer checkpointer_;
   Version snapshot_version_;  // Of the last checkpoint that was started.
   SlotStager stager_;
-  LabelExchange label_exchange_{member_, slot_};
+  LabelExchange label_exchange_{service_, slot_};
   std::unique_ptr<SlotLoader> loader_;
   std::unique_ptr<LabelledStore> store_;  // Null while loading.
   bool is_serving_ = false;

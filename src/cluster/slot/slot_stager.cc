@@ -62,7 +62,7 @@ void SlotStager::ReadFromLog() {
   if (version_ >= run_version_) return ScheduleRead();
   const ReadRequest request{
       .after_version = version_, .through_version = run_version_, .filter = slot_};
-  member_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
+  service_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
     if (!records && records.error().code == wire::HISTORY_TRUNCATED) return StopReading();
     if (!records) return ScheduleRead();
     for (const UpdateRecord& record : records->updates) {
@@ -74,8 +74,8 @@ void SlotStager::ReadFromLog() {
 }
 
 void SlotStager::ScheduleRead() {
-  member_.runtime().Schedule(member_.timeouts().GetStagingRetryDelay(),
-                             lifetime_.Guard([this] { ReadFromCell(); }));
+  service_.runtime().Schedule(service_.timeouts().GetStagingRetryDelay(),
+                              lifetime_.Guard([this] { ReadFromCell(); }));
 }
 
 void SlotStager::AddUpdates(Version version, std::string_view encoded_updates) {
@@ -83,7 +83,7 @@ void SlotStager::AddUpdates(Version version, std::string_view encoded_updates) {
   const size_t put_count = CountEncodedPuts(encoded_updates);
   if (blocks_.empty() || blocks_.back().puts.size() + put_count > blocks_.back().puts.capacity()) {
     blocks_.emplace_back().puts.reserve(std::max(
-        member_.options().links_per_checkpoint_block * kCheckpointBlocksPerBlock, put_count));
+        service_.options().links_per_checkpoint_block * kCheckpointBlocksPerBlock, put_count));
   }
   Block& block = blocks_.back();
   for (size_t index = 0; index < put_count; ++index) {

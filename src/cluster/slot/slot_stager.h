@@ -9,8 +9,8 @@ namespace spantree {
 
 class SlotStager {
  public:
-  SlotStager(Member& member, CellSelector& cells, Slot slot)
-      : member_(member), cells_(cells), slot_(slot) {}
+  SlotStager(ServiceContext& service, CellSelector& cells, Slot slot)
+      : service_(service), cells_(cells), slot_(slot) {}
 
   // Absent unless it has a run.
   std::optional<Version> base_version() const { return base_version_; }
@@ -44,7 +44,7 @@ class SlotStager {
   void StopReading();
   void AddUpdates(Version version, std::string_view encoded_updates);
 
-  Member& member_;
+  ServiceContext& service_;
   CellSelector& cells_;
   const Slot slot_;
   std::optional<Version> base_version_;

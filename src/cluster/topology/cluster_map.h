@@ -31,19 +31,6 @@ class ClusterMap {
 struct NodeContext {
   // A copy of the data directory may predate any change of the cluster, so it is no evidence.
   bool IsUnconfirmedCopy() const { return is_restored_copy && !witness.is_confirmed(); }
-  // Release 0.1.0 stored the map of a forced recovery up to a second after the log's entry.
-  std::optional<uint64_t> GetFirstReleaseRevision() const {
-    if (!first_release_revision) return std::nullopt;
-    return std::max(*first_release_revision, witness.own_recovery_count()
-                                                 << kRevisionBitsPerRecovery);
-  }
-  // Returns how many of the `recovery_count` forced recoveries of release 0.1.0 this directory has
-  // missed.
-  uint64_t CountMissedRecoveries(uint64_t recovery_count) const {
-    const std::optional<uint64_t> revision = GetFirstReleaseRevision();
-    if (!revision) return 0;
-    return recovery_count - std::min(recovery_count, *revision >> kRevisionBitsPerRecovery);
-  }
 
   const ClusterOptions options;
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
@@ -51,8 +38,6 @@ struct NodeContext {
   // The highest on disk at the start. It is the only evidence in the files of release 0.1.0.
   const Version checkpoint_version;
   const bool is_restored_copy;  // The data directory, as of the start.
-  // Of the last map that release 0.1.0 stored in this directory.
-  const std::optional<uint64_t> first_release_revision;
   ClusterMap map;
   Witness witness;
   FailureMonitor failure_monitor;

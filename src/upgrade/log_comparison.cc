@@ -1,17 +1,15 @@
-#include "log/log_comparison.h"
+#include "upgrade/log_comparison.h"
 
 #include <fmt/format.h>
 
-#include "log/history_guard.h"
-#include "log/log_client.h"
+#include "io/checksum.h"
+#include "io/struct_codec.h"
 #include "raft/members.h"
+#include "rpc/timeouts.h"
+#include "upgrade/forced_recovery.h"
 
 namespace spantree {
 namespace {
-
-LogIndex FindKnownCommitIndex(const RaftLog& log) {
-  return std::min(FindProvenCommitIndex(log), log.GetLastIndex());
-}
 
 wire::LogSummary SummarizeLog(const RaftLog& log, LogIndex index) {
   wire::LogSummary summary;
@@ -33,25 +31,12 @@ bool HasTimeline(const RaftLog& log) { return log.GetTimeline(log.GetLastIndex()
 
 }  // namespace
 
-uint64_t CountFirstReleaseRecoveries(const RaftLog& log) {
-  wire::LogSnapshot state;
-  uint64_t count =
-      state.ParseFromString(log.snapshot().encoded) ? state.forced_recovery_count() : 0;
-  count -= std::min(count, GetLastTimeline(log.snapshot().history).forced_count());
-  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-    const Entry& entry = log.GetEntry(index);
-    if (entry.header.kind != EntryKind::kCommand) continue;
-    wire::LogCommand command;
-    count += command.ParseFromString(*entry.payload) && command.has_forced_recovery();
-  }
-  return count;
-}
-
 wire::LogSummary MakeComparisonRequest(const RaftLog& log) {
   return SummarizeLog(log, log.GetLastIndex());
 }
 
-wire::LogSummary MakeComparisonReply(const RaftLog& log, const wire::LogSummary& request) {
+wire::LogSummary MakeComparisonReply(const RaftLog& log, LogIndex proven_commit_index,
+                                     const wire::LogSummary& request) {
   const LogIndex index = std::max(log.FindLastPossibleMatch(DecodePosition(request.position())),
                                   log.GetSnapshotIndex());
   wire::LogSummary reply = SummarizeLog(log, index);
@@ -59,13 +44,14 @@ wire::LogSummary MakeComparisonReply(const RaftLog& log, const wire::LogSummary&
   reply.set_header_digest(ComputeHeaderDigest(log, reply.first_index(), index));
   reply.set_timeline_id(log.GetTimeline(index).id());
   reply.set_timeline_base_index(log.GetTimeline(index).base_position().index());
-  reply.set_commit_index(FindKnownCommitIndex(log));
+  reply.set_commit_index(std::min(proven_commit_index, log.GetLastIndex()));
   reply.set_has_timeline(HasTimeline(log));
   reply.set_first_release_recovery_count(CountFirstReleaseRecoveries(log));
   return reply;
 }
 
-LogComparisonStep EvaluateComparisonReply(const RaftLog& log, const wire::LogSummary& reply) {
+LogComparisonStep EvaluateComparisonReply(const RaftLog& log, LogIndex proven_commit_index,
+                                          const wire::LogSummary& reply) {
   // A log with a timeline cannot gain a recovery of release 0.1.0. The count outlasts a truncation.
   const uint64_t recovery_count = CountFirstReleaseRecoveries(log);
   if ((HasTimeline(log) && recovery_count < reply.first_release_recovery_count()) ||
@@ -77,7 +63,8 @@ LogComparisonStep EvaluateComparisonReply(const RaftLog& log, const wire::LogSum
 
   // Raft replaces the entries after the last common position, so both logs must not have committed
   // any of those.
-  const LogIndex commit_index = std::min(reply.commit_index(), FindKnownCommitIndex(log));
+  const LogIndex commit_index =
+      std::min({reply.commit_index(), proven_commit_index, log.GetLastIndex()});
   const auto [term, index] = DecodePosition(reply.position());
   if (index < first_index) return {.has_conflict = commit_index >= first_index};
   const bool has_position = log.Contains({term, index});
@@ -97,7 +84,8 @@ LogComparisonStep EvaluateComparisonReply(const RaftLog& log, const wire::LogSum
 
 bool LogComparison::AdmitMessage(NodeId sender, const wire::RaftMessage& message) {
   if (!raft_.is_rejoining() ||
-      (!has_records_without_origin_ && witness_.GetHistory().first_release_recovery_count() == 0)) {
+      (!local_.has_records_without_origin &&
+       local_.get_witnessed_history().first_release_recovery_count() == 0)) {
     return true;
   }
   Peer& peer = peers_[sender];
@@ -122,7 +110,8 @@ void LogComparison::SendRequest(NodeId node, wire::LogSummary request) {
   const auto handle_reply = [this, node, &peer](const Result<wire::Message>& reply) {
     peer.state = PeerState::kUnknown;
     if (!reply || !reply->log().has_comparison_reply()) return;
-    LogComparisonStep step = EvaluateComparisonReply(raft_.log(), reply->log().comparison_reply());
+    LogComparisonStep step = EvaluateComparisonReply(raft_.log(), local_.find_proven_commit_index(),
+                                                     reply->log().comparison_reply());
     if (step.next_request) return SendRequest(node, std::move(*step.next_request));
     peer.state = step.has_conflict ? PeerState::kDifferent : PeerState::kEqual;
     conflict_ = DescribeConflict();
@@ -133,7 +122,8 @@ void LogComparison::SendRequest(NodeId node, wire::LogSummary request) {
 
 void LogComparison::HandleRequest(const Caller& caller, const wire::LogSummary& request) {
   wire::Message reply;
-  *reply.mutable_log()->mutable_comparison_reply() = MakeComparisonReply(raft_.log(), request);
+  *reply.mutable_log()->mutable_comparison_reply() =
+      MakeComparisonReply(raft_.log(), local_.find_proven_commit_index(), request);
   rpc_.Reply(caller, std::move(reply));
 }
 
@@ -148,9 +138,8 @@ std::vector<NodeId> LogComparison::ListDifferingPeers() const {
 std::string LogComparison::DescribeConflict() const {
   const std::vector<NodeId> nodes = ListDifferingPeers();
   if (nodes.empty()) return "";
-  const uint64_t recovery_count = witness_.GetHistory().first_release_recovery_count();
-  const std::string own_name =
-      authority_.DescribeNodes(std::array{rpc_.runtime().GetAddress().node});
+  const uint64_t recovery_count = local_.get_witnessed_history().first_release_recovery_count();
+  const std::string own_name = local_.describe_nodes(std::array{rpc_.runtime().GetAddress().node});
   const std::string evidence =
       recovery_count == 0
           ? ""
@@ -160,7 +149,7 @@ std::string LogComparison::DescribeConflict() const {
       "logs of an earlier release differ: {} has other entries than {}.{} Choose the log to keep. "
       "Stop each member that has another, rename its data directory, and start it with an empty "
       "one; see docs/upgrading.md",
-      own_name, authority_.DescribeNodes(nodes), evidence);
+      own_name, local_.describe_nodes(nodes), evidence);
 }
 
 }  // namespace spantree

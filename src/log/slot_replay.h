@@ -1,8 +1,9 @@
 // The links of a slot at a later version than its checkpoint's, without a slot replica.
 #pragma once
 
-#include "cluster/member/member.h"
+#include "io/checkpoint_file.h"
 #include "io/lifetime.h"
+#include "log/log_client.h"
 
 namespace spantree {
 
@@ -10,7 +11,7 @@ using EncodedUpdates = std::shared_ptr<std::string>;
 
 // Reads the updates of `slot` in (after_version, through_version]. Waits for the log, and fails if
 // that does not continue `after_version`. `lifetime` cancels it.
-void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version after_version,
+void ReadSlotUpdates(LogClient& log, Lifetime& lifetime, Slot slot, Version after_version,
                      Version through_version, const Callback<EncodedUpdates>& callback,
                      const EncodedUpdates& earlier_updates = std::make_shared<std::string>());
 

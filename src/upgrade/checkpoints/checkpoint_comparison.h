@@ -7,24 +7,21 @@
 // only correct one, so the operator chooses.
 #pragma once
 
-#include "cluster/member/slot_replay.h"
+#include "cluster/topology/service_context.h"
+#include "io/checkpoint_transfer.h"
+#include "log/slot_replay.h"
+#include "upgrade/checkpoints/checkpoint_rules.h"
 
 namespace spantree {
-
-// Why the local file needs a comparison.
-enum class ComparisonCause : uint8_t {
-  kEmptyFile,
-  kForcedRecovery,
-  kForcedRecoveryAfterMap,  // The cluster map that release 0.1.0 left on this node predates it.
-};
 
 // Destroying it cancels it, also from within its callback.
 class CheckpointComparison {
  public:
   // Ignores a replica that has no file, but not one that does not deliver it. The callback gets the
   // header of the rewritten file `name`, or NOT_FOUND with what the operator must do.
-  CheckpointComparison(Member& member, Slot slot, std::string name, ComparisonCause cause,
-                       std::vector<Address> peers, const LogBounds& bounds, uint64_t min_free_bytes,
+  CheckpointComparison(ServiceContext& service, SourceSpeedTable& source_speeds, Slot slot,
+                       std::string name, ComparisonCause cause, std::vector<Address> peers,
+                       const LogBounds& bounds, uint64_t min_free_bytes,
                        Callback<CheckpointHeader> callback);
 
  private:
@@ -37,7 +34,8 @@ class CheckpointComparison {
   void RewriteFile();
   void Finish(Result<CheckpointHeader> result);
 
-  Member& member_;
+  ServiceContext& service_;
+  SourceSpeedTable& source_speeds_;
   const Slot slot_;
   const std::string name_;
   const ComparisonCause cause_;

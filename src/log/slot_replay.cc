@@ -1,4 +1,4 @@
-#include "cluster/member/slot_replay.h"
+#include "log/slot_replay.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -6,14 +6,13 @@
 
 namespace spantree {
 
-void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version after_version,
+void ReadSlotUpdates(LogClient& log, Lifetime& lifetime, Slot slot, Version after_version,
                      Version through_version, const Callback<EncodedUpdates>& callback,
                      const EncodedUpdates& earlier_updates) {
   if (after_version == through_version) return callback(earlier_updates);
   const ReadRequest request{
       .after_version = after_version, .through_version = through_version, .filter = slot};
-  member.log().Read(request, lifetime.Guard([=, &member,
-                                             &lifetime](const Result<ReadResult>& records) {
+  log.Read(request, lifetime.Guard([=, &log, &lifetime](const Result<ReadResult>& records) {
     // INVALID_ARGUMENT: `after_version` is not a request boundary of the log.
     if (!records && (records.error().code == wire::HISTORY_TRUNCATED ||
                      records.error().code == wire::INVALID_ARGUMENT)) {
@@ -26,7 +25,7 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
         version = record.version;
       }
     }
-    ReadSlotUpdates(member, lifetime, slot, version, through_version, callback, earlier_updates);
+    ReadSlotUpdates(log, lifetime, slot, version, through_version, callback, earlier_updates);
   }));
 }
 

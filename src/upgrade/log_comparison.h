@@ -8,17 +8,13 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "io/lifetime.h"
 #include "io/rpc.h"
-#include "log/recovery_authority.h"
-#include "log/witness.h"
 #include "raft/raft.h"
 
 namespace spantree {
-
-// The forced recoveries of release 0.1.0, which left no timeline.
-uint64_t CountFirstReleaseRecoveries(const RaftLog& log);
 
 // A comparison searches backwards for the last common position, with one request per step.
 struct LogComparisonStep {
@@ -27,18 +23,23 @@ struct LogComparisonStep {
 };
 
 wire::LogSummary MakeComparisonRequest(const RaftLog& log);
-wire::LogSummary MakeComparisonReply(const RaftLog& log, const wire::LogSummary& request);
-LogComparisonStep EvaluateComparisonReply(const RaftLog& log, const wire::LogSummary& reply);
+wire::LogSummary MakeComparisonReply(const RaftLog& log, LogIndex proven_commit_index,
+                                     const wire::LogSummary& request);
+LogComparisonStep EvaluateComparisonReply(const RaftLog& log, LogIndex proven_commit_index,
+                                          const wire::LogSummary& reply);
 
 class LogComparison {
  public:
-  LogComparison(Rpc& rpc, const Raft& raft, const Witness& witness,
-                const RecoveryAuthority& authority, bool has_records_without_origin)
-      : rpc_(rpc),
-        raft_(raft),
-        witness_(witness),
-        authority_(authority),
-        has_records_without_origin_(has_records_without_origin) {}
+  // What this member knows besides its Raft state.
+  struct LocalState {
+    bool has_records_without_origin = false;  // As in StoredLog.
+    std::function<LogIndex()> find_proven_commit_index;
+    std::function<wire::History()> get_witnessed_history;
+    std::function<std::string(std::span<const NodeId>)> describe_nodes;
+  };
+
+  LogComparison(Rpc& rpc, const Raft& raft, LocalState local)
+      : rpc_(rpc), raft_(raft), local_(std::move(local)) {}
 
   // Returns false if Raft must not get `message`. Starts a comparison with each boot of `sender`.
   bool AdmitMessage(NodeId sender, const wire::RaftMessage& message);
@@ -61,9 +62,7 @@ class LogComparison {
 
   Rpc& rpc_;
   const Raft& raft_;
-  const Witness& witness_;
-  const RecoveryAuthority& authority_;
-  const bool has_records_without_origin_;
+  const LocalState local_;
   std::map<NodeId, Peer> peers_;
   std::string conflict_;  // As of the last completed comparison.
 };

@@ -1,6 +1,5 @@
-#include "cluster/member/checkpoint_comparison.h"
+#include "upgrade/checkpoints/checkpoint_comparison.h"
 
-#include "cluster/member/diverged_checkpoint.h"
 #include "io/checksum.h"
 #include "io/disk_task.h"
 #include "io/slot_checkpoint.h"
@@ -19,11 +18,13 @@ Reader OpenCheckpoint(FileSystem& files, const std::string& file_name, const std
 
 }  // namespace
 
-CheckpointComparison::CheckpointComparison(Member& member, Slot slot, std::string name,
-                                           ComparisonCause cause, std::vector<Address> peers,
-                                           const LogBounds& bounds, uint64_t min_free_bytes,
+CheckpointComparison::CheckpointComparison(ServiceContext& service, SourceSpeedTable& source_speeds,
+                                           Slot slot, std::string name, ComparisonCause cause,
+                                           std::vector<Address> peers, const LogBounds& bounds,
+                                           uint64_t min_free_bytes,
                                            Callback<CheckpointHeader> callback)
-    : member_(member),
+    : service_(service),
+      source_speeds_(source_speeds),
       slot_(slot),
       name_(std::move(name)),
       cause_(cause),
@@ -31,7 +32,7 @@ CheckpointComparison::CheckpointComparison(Member& member, Slot slot, std::strin
       bounds_(bounds),
       min_free_bytes_(min_free_bytes),
       callback_(std::move(callback)),
-      equal_nodes_{member.node()} {
+      equal_nodes_{service.node()} {
   ComputeDigest(name_, [this](const Result<uint64_t>& digest) {
     if (!digest) return Finish(digest.error());
     own_digest_ = *digest;
@@ -45,8 +46,8 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
                                                      const Result<EncodedUpdates>& updates) {
     if (!updates) return callback(updates.error());
     RunDiskTask<uint64_t>(
-        member_.runtime(), wire::INTERNAL,
-        [&files = member_.runtime().GetFileSystem(), file_name, is_copy = file_name != name_,
+        service_.runtime(), wire::INTERNAL,
+        [&files = service_.runtime().GetFileSystem(), file_name, is_copy = file_name != name_,
          reader, slot = slot_, updates = *updates] {
           uint64_t digest = 0;
           ReplaySlot(reader.get(), slot, *updates, [&](std::span<const Link> links) {
@@ -58,8 +59,8 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
         lifetime_.Guard(callback));
   };
   RunDiskTask<Reader>(
-      member_.runtime(), wire::INTERNAL,
-      std::bind_front(OpenCheckpoint, std::ref(member_.runtime().GetFileSystem()), file_name,
+      service_.runtime(), wire::INTERNAL,
+      std::bind_front(OpenCheckpoint, std::ref(service_.runtime().GetFileSystem()), file_name,
                       name_),
       lifetime_.Guard([this, file_name, callback, sum_links](const Result<Reader>& reader) {
         if (!reader) return callback(reader.error());
@@ -67,7 +68,7 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
         if (version > bounds_.last_epoch_version) {
           return callback(Error{wire::STALE_EPOCH, "the checkpoint is beyond the last epoch"});
         }
-        ReadSlotUpdates(member_, lifetime_, slot_, version, bounds_.last_epoch_version,
+        ReadSlotUpdates(service_.log(), lifetime_, slot_, version, bounds_.last_epoch_version,
                         std::bind_front(sum_links, *reader));
       }));
 }
@@ -75,7 +76,7 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
 std::optional<std::string> CheckpointComparison::FindObstacle() const {
   const auto describe_nodes = [this](std::vector<NodeId> nodes) {
     std::ranges::sort(nodes);
-    return DescribeNodes(member_.placement(), nodes);
+    return DescribeNodes(service_.placement(), nodes);
   };
   if (!differing_nodes_.empty()) {
     return fmt::format(
@@ -94,7 +95,7 @@ std::optional<std::string> CheckpointComparison::FindObstacle() const {
   // Each epoch after the recovery has used a replica of this slot, whose file may be a missing one.
   if (cause_ == ComparisonCause::kForcedRecoveryAfterMap &&
       std::cmp_less(equal_nodes_.size(),
-                    FindSlotReplicas(member_.placement(), slot_).home_nodes_size())) {
+                    FindSlotReplicas(service_.placement(), slot_).home_nodes_size())) {
     return fmt::format(
         "the only files, on {}, may be of a history that a forced recovery of release 0.1.0 has "
         "discarded. Restore the file of another replica. Or, to keep these links, stop the other "
@@ -114,7 +115,7 @@ void CheckpointComparison::CompareNextPeer() {
                     slot_.index(), *obstacle)});
   }
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), member_.source_speeds(), std::vector{remaining_peers_.back()}, name_,
+      service_.rpc(), source_speeds_, std::vector{remaining_peers_.back()}, name_,
       CheckpointHeader{Epoch(0), bounds_.truncated_version}, min_free_bytes_,
       std::bind_front(CheckSlotBlock, slot_),
       [this](const Result<CheckpointHeader>& header) {
@@ -139,11 +140,11 @@ void CheckpointComparison::RecordPeerResult(const Result<uint64_t>& digest) {
 }
 
 void CheckpointComparison::RewriteFile() {
-  const std::optional<wire::History> history = member_.GetOwnHistory();
+  const std::optional<wire::History> history = service_.GetOwnHistory();
   if (!history) return Finish(Error{wire::UNAVAILABLE, "the history has been replaced"});
   RunDiskTask<CheckpointHeader>(
-      member_.runtime(), wire::DISK_FULL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, history = *history] {
+      service_.runtime(), wire::DISK_FULL,
+      [&files = service_.runtime().GetFileSystem(), name = name_, history = *history] {
         const Reader reader = OpenCheckpoint(files, name, name);
         const auto copy_blocks = [&](const BlockSink& sink) {
           while (const std::optional<std::string> block = reader->ReadBlock()) sink(*block);

@@ -1,0 +1,1 @@
+spantree_add_library(upgrade DEPENDS spantree_raft spantree_rpc)

@@ -1,0 +1,1 @@
+spantree_add_library(checkpoints DEPENDS spantree_topology)
