@@ -60,8 +60,7 @@ class LogRole : public Service {
              context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement(), context.options),
              GetLogOptions(context, runtime.GetAddress().node)),
-        reconciler_(rpc_, log_, context),
-        controller_(rpc_, log_, context, reconciler_) {
+        controller_(rpc_, log_, context) {
     PollMap(context);
   }
 
@@ -79,11 +78,6 @@ class LogRole : public Service {
       }
       const bool is_unused = sender.node == self.node && !IsServiceActive(*placement_, self);
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
-    } else if (message.cluster().membership().has_join_request()) {
-      reconciler_.HandleJoinRequest(caller, message.cluster().membership().join_request());
-    } else if (message.cluster().membership().has_removal_confirmation()) {
-      reconciler_.HandleRemovalConfirmation(
-          caller, message.cluster().membership().removal_confirmation().node());
     } else if (message.has_cluster()) {
       controller_.HandleMessage(caller, *message.mutable_cluster());
     }
@@ -109,7 +103,6 @@ class LogRole : public Service {
   Rpc rpc_;
   Census census_;
   LogService log_;
-  Reconciler reconciler_;
   Controller controller_;
 };
 

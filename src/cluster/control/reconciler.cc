@@ -1,10 +1,11 @@
 #include "cluster/control/reconciler.h"
 
 #include "cluster/control/join_protocol.h"
+#include "cluster/control/replica_condition.h"
 #include "cluster/member/reports.h"
 #include "cluster/topology/node_admin.h"
 #include "cluster/topology/slot_resizer.h"
-#include "io/logging.h"
+#include "graph/check.h"
 #include "raft/members.h"
 
 namespace spantree {
@@ -13,7 +14,6 @@ namespace {
 constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
 constexpr Duration kMemoryCheckInterval = std::chrono::seconds(5);
 constexpr uint64_t kMemoryChecksPerWarning = 12;
-constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 constexpr Duration kRemovalConfirmationTimeout = std::chrono::seconds(2);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
@@ -26,41 +26,40 @@ size_t CountForestZones(const wire::Placement& placement) {
   return zones.size();
 }
 
-void LogChanges(const Runtime& runtime, const wire::Placement& current,
+void LogChanges(ControlContext& context, const wire::Placement& current,
                 const wire::Placement& next) {
   for (const wire::NodeInfo& node : next.nodes()) {
     const wire::NodeInfo* previous = FindNode(current, node.id());
     if (previous != nullptr && previous->role_mask() == node.role_mask()) continue;
-    LogInfo(runtime, "node {} at {} {} {}", node.id(), FormatAddress(node.address()),
-            previous != nullptr ? "becomes" : "joins as", FormatRoles(GetRoles(node)));
+    context.LogInfo("node {} at {} {} {}", node.id(), FormatAddress(node.address()),
+                    previous != nullptr ? "becomes" : "joins as", FormatRoles(GetRoles(node)));
   }
   for (const wire::NodeInfo& node : current.nodes()) {
-    if (!FindNode(next, node.id())) LogInfo(runtime, "removing node {}", node.id());
+    if (!FindNode(next, node.id())) context.LogInfo("removing node {}", node.id());
   }
   if (CountForestZones(current) > 1 && CountForestZones(next) == 1) {
-    LogWarning(runtime,
-               "all forest nodes are now in one zone, whose loss would stop the service; add a "
-               "node with the memory for the forest in another zone");
+    context.LogWarning(
+        "all forest nodes are now in one zone, whose loss would stop the service; add a "
+        "node with the memory for the forest in another zone");
   }
   const auto log_move = [&](std::string_view name, const auto& from, const auto& to) {
     if (std::ranges::equal(from.nodes(), to.nodes())) return;
-    LogInfo(runtime, "moving {} from nodes [{}] to nodes [{}]", name, fmt::join(from.nodes(), " "),
-            fmt::join(to.nodes(), " "));
+    context.LogInfo("moving {} from nodes [{}] to nodes [{}]", name, fmt::join(from.nodes(), " "),
+                    fmt::join(to.nodes(), " "));
   };
   log_move("the forest", current.forest(), next.forest());
   if (current.slots_size() != next.slots_size()) {
-    return LogInfo(runtime, "the slot count changes from {} to {}", current.slots_size(),
-                   next.slots_size());
+    return context.LogInfo("the slot count changes from {} to {}", current.slots_size(),
+                           next.slots_size());
   }
   if (current.next_slots_size() != next.next_slots_size()) {
     if (next.next_slots().empty()) {
-      LogWarning(
-          runtime,
+      context.LogWarning(
           "the change to {} slots is cancelled, because a node has failed, lacks memory or has "
           "changed its role",
           current.next_slots_size());
     } else {
-      LogInfo(runtime, "loading {} slots to replace {}", next.next_slots_size(), next.slots_size());
+      context.LogInfo("loading {} slots to replace {}", next.next_slots_size(), next.slots_size());
     }
   }
   for (int slot = 0; slot < current.slots_size(); ++slot) {
@@ -70,11 +69,20 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
 
 }  // namespace
 
-void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revision,
-                           const ConditionSource& get_condition) {
-  const LogStatus status = log_.GetStatus();
+Reconciler::Reconciler(ControlContext& context, const ReportTable& reports,
+                       LogContactTable& log_contacts)
+    : context_(context),
+      reports_(reports),
+      log_contacts_(log_contacts),
+      get_condition_(std::bind_front(GetReplicaCondition, std::cref(context), std::cref(reports))) {
+}
+
+void Reconciler::Reconcile() {
+  const wire::Placement& placement = reports_.placement();
+  const uint64_t claim_revision = reports_.claim_revision();
+  const LogStatus& status = context_.status;
   if (std::exchange(term_, status.term) != status.term) {
-    log_contacts_.clear();
+    log_contacts_.StartTerm();
     join_requests_.clear();
     witnesses_ = {};
     blocked_index_.reset();
@@ -84,22 +92,21 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
     unchanged_interval_count_ = 0;
   }
   unchanged_interval_count_ = std::min(unchanged_interval_count_ + 1, kIntervalsBetweenMoves);
-  get_condition_ = get_condition;
-  ProbeLogNodes(placement, status);
+  log_contacts_.ProbeNodes(placement);
 
-  witnesses_.StartInterval(placement, rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
+  witnesses_.StartInterval(placement, context_.now + kRemovalConfirmationTimeout);
   const wire::StoredEvidence witnessed =
       witnesses_.ComputeMajorityEvidence(placement, witnesses_.CountSilentRemovals(placement));
-  log_.SetWitnessedIndex(
+  context_.AddAction(SetWitnessedIndexAction{
       witnessed.commit_index(),
-      witnesses_.ComputeMajorityEvidence(placement, /*removed_count=*/0).commit_index());
+      witnesses_.ComputeMajorityEvidence(placement, /*removed_count=*/0).commit_index()});
   wire::Placement next = placement;
   // Only all new nodes together: a census considers no set between the established nodes and all.
   if (witnessed.next_node_id() == next.next_node_id()) next.clear_established_id_limit();
   if (witnessed.placement_revision() >= next.last_removal_revision()) {
     witnesses_.RecordStoredRemovals(placement);
   }
-  RecordLogMembers(next, log_.GetMembers());
+  RecordLogMembers(next, context_.members);
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
     // A delayed request may be that of a node which has joined and left since.
     const bool is_removed = request.has_cluster_id()
@@ -108,7 +115,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
     if (!is_removed) AdmitNode(next, request.node());
   }
   // A plan reads each condition dozens of times, which at 4,096 slots would delay the heartbeats.
-  const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition);
+  const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition_);
   ClusterHealth health = GetHealth(placement);
   health.get_condition = std::cref(get_cached_condition);
   PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
@@ -121,10 +128,10 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   const uint32_t max_lost_disk_count = ChooseMaxLostDiskCount(placement, log_members.size());
   ProposeChange(placement, std::move(next));
   if (placement.log_members().revision() > 0 &&
-      !IsFinalList(log_.GetMembers(), log_members, max_lost_disk_count)) {
-    log_.ChangeMembers(log_members, max_lost_disk_count);
+      !IsFinalList(context_.members, log_members, max_lost_disk_count)) {
+    context_.AddAction(ChangeMembersAction{log_members, max_lost_disk_count});
   }
-  if (!std::ranges::equal(log_members, log_.GetMembers().voters()) &&
+  if (!std::ranges::equal(log_members, context_.members.voters()) &&
       witnessed.commit_index() < status.commit_index) {
     ReportBlockedChange(placement, witnessed.commit_index());
   } else {
@@ -133,7 +140,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
 }
 
 bool Reconciler::CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health) {
-  const TimePoint now = rpc_.runtime().GetTime();
+  const TimePoint now = context_.now;
   if (now < next_memory_check_time_) return false;
   next_memory_check_time_ = now + kMemoryCheckInterval;
   if (!IsBlockedByMemory(placement, health)) {
@@ -143,21 +150,21 @@ bool Reconciler::CheckMemoryBlock(const wire::Placement& placement, const Cluste
   memory_request_end_ = now + kIntervalsBetweenMoves * GetReportInterval(placement);
   // The first request for free pages may end the block.
   if (memory_block_count_ % kMemoryChecksPerWarning == 1) {
-    LogWarning(rpc_.runtime(),
-               "a replica is not rebuilt or moved, or the slots are not split or merged, because "
-               "no suitable node has the free memory for it; add a node or memory");
+    context_.LogWarning(
+        "a replica is not rebuilt or moved, or the slots are not split or merged, because "
+        "no suitable node has the free memory for it; add a node or memory");
   }
   return ++memory_block_count_ > 1;
 }
 
 void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index) {
-  const TimePoint now = rpc_.runtime().GetTime();
+  const TimePoint now = context_.now;
   if (blocked_index_ != witnessed_index) blocked_index_.reset();
   if (now < next_blocked_check_time_) return;
   next_blocked_check_time_ = now + kBlockedChangeWarningInterval;
   if (std::exchange(last_witnessed_index_, witnessed_index) != witnessed_index) return;
   blocked_index_ = witnessed_index;
-  LogWarning(rpc_.runtime(), "{}", witnesses_.DescribeMissingWitnesses(placement, witnessed_index));
+  context_.LogWarning("{}", witnesses_.DescribeMissingWitnesses(placement, witnessed_index));
 }
 
 std::string Reconciler::DescribeBlockedChange(const wire::Placement& placement) const {
@@ -165,86 +172,11 @@ std::string Reconciler::DescribeBlockedChange(const wire::Placement& placement) 
   return witnesses_.DescribeMissingWitnesses(placement, *blocked_index_);
 }
 
-// A node that has only the log role sends no reports, and a learner is not an active member.
-void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus& status) {
-  // A node whose log disk hangs or is full would otherwise get the role back.
-  std::vector<NodeId> nodes;
-  for (const wire::NodeInfo& node : placement.nodes()) {
-    if (GetRoles(node).log || outages_.GetDuration({node.id(), ServiceKind::kLog}) > Duration()) {
-      nodes.push_back(node.id());
-    }
-  }
-  std::erase_if(log_contacts_,
-                [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
-  const auto record_contact = [this](NodeId node, bool is_responding) {
-    const auto entry = log_contacts_.find(node);
-    if (entry == log_contacts_.end()) return;
-    entry->second.is_responding = is_responding;
-    if (is_responding) entry->second.time = rpc_.runtime().GetTime();
-  };
-  const auto is_stalled = [&](NodeId node) {
-    return std::ranges::count(status.stalled_members, node) > 0;
-  };
-  const auto is_active = [&](NodeId node) {
-    return std::ranges::count(status.active_members, node) > 0;
-  };
-  // A stall that leaves no majority is not the fault of one member, so it starts no timeout.
-  const auto& voters = log_.GetMembers().voters();
-  const bool is_stall_shared =
-      2 * std::ranges::count_if(voters,
-                                [&](NodeId node) { return is_stalled(node) && is_active(node); }) >=
-      voters.size();
-  wire::Message probe;
-  probe.mutable_cluster()->mutable_health_probe();
-  for (const NodeId node : nodes) {
-    log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime() -
-                                               outages_.GetDuration({node, ServiceKind::kLog})});
-    if (is_stalled(node) || is_active(node)) {
-      if (is_stall_shared && is_active(node))
-        log_contacts_.at(node).time = rpc_.runtime().GetTime();
-      record_contact(node, !is_stalled(node));
-      continue;
-    }
-    rpc_.Call({node, ServiceKind::kLog}, probe, kProbeTimeout,
-              [record_contact, node](const Result<wire::Message>& reply) {
-                record_contact(node, static_cast<bool>(reply));
-              });
-  }
-}
-
-OutageTable::Outages Reconciler::ListLogOutages() const {
-  OutageTable::Outages outages;
-  for (const auto& [node, contact] : log_contacts_) {
-    if (contact.is_responding == true) continue;
-    outages[{node, ServiceKind::kLog}] = rpc_.runtime().GetTime() - contact.time;
-  }
-  return outages;
-}
-
-void Reconciler::ShortenOutages(Duration duration) {
-  for (auto& [node, contact] : log_contacts_) {
-    contact.time = std::min(contact.time + duration, rpc_.runtime().GetTime());
-  }
-}
-
-std::vector<NodeId> Reconciler::ListRespondingLogNodes() const {
-  std::vector<NodeId> nodes = log_.GetStatus().active_members;
-  for (const auto& [node, contact] : log_contacts_) {
-    if (contact.is_responding == true) nodes.push_back(node);
-  }
-  return nodes;
-}
-
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   const auto get_health = [this, first_new_id = placement.next_node_id()](NodeId node) {
     if (node >= first_new_id) return NodeHealth::kHealthy;
-    ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, Slot());
-    if (const auto entry = log_contacts_.find(node); entry != log_contacts_.end()) {
-      condition.is_healthy = entry->second.is_responding == true;
-      condition.is_failed =
-          entry->second.is_responding.has_value() &&
-          rpc_.runtime().GetTime() - entry->second.time > context_.options.replacement_timeout;
-    }
+    if (const std::optional<NodeHealth> health = log_contacts_.FindHealth(node)) return *health;
+    const ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, Slot());
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
@@ -252,18 +184,18 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
-  if (!log_.IsServingLeader()) return log_.RedirectToLeader(caller);
+  if (!context_.is_serving_leader) return context_.RedirectToLeader(caller);
   if (!HasRunInTerm() || join_requests_.size() >= kMaxNodeCount) return;
   join_requests_[GetAddressKey(request.node().address())] = request;
-  rpc_.Reply(caller, {});
+  context_.SendReply(caller);
 }
 
 void Reconciler::HandleRemovalConfirmation(const Caller& caller, NodeId node) {
-  if (!log_.IsServingLeader()) return log_.RedirectToLeader(caller);
-  const auto placement = context_.map.GetPlacement();
+  if (!context_.is_serving_leader) return context_.RedirectToLeader(caller);
+  const auto placement = context_.placement;
   if (!FindNode(*placement, node)) witnesses_.ConfirmRemoval(node);
   // The node exits after the reply, so it could not repeat the confirmation to the next leader.
-  if (!IsListedOrSilentlyRemoved(*placement, node)) rpc_.Reply(caller, {});
+  if (!IsListedOrSilentlyRemoved(*placement, node)) context_.SendReply(caller);
 }
 
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement,
@@ -284,7 +216,8 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement,
 }
 
 std::optional<Error> Reconciler::CheckAdminRequest(const wire::AdminRequest& request) const {
-  const auto placement = context_.map.GetPlacement();
+  SPANTREE_CHECK(HasRunInTerm(), "term={} reconciled_term={}", context_.status.term, term_);
+  const auto placement = context_.placement;
   // One missed probe refuses nothing. By the caller's later copies, the node answers or is down.
   const Result<wire::Placement> next = ApplyAdminRequest(
       *placement, request, GetHealth(*placement, request, /*trusts_reports=*/true));
@@ -292,10 +225,10 @@ std::optional<Error> Reconciler::CheckAdminRequest(const wire::AdminRequest& req
 }
 
 bool Reconciler::AwaitFreeMemory(const wire::AdminRequest& request) {
-  const auto placement = context_.map.GetPlacement();
+  const auto placement = context_.placement;
   const ClusterHealth health = GetHealth(*placement, request, /*trusts_reports=*/true);
   if (!ApplyAdminRequest(*placement, request, AssumeUnlimitedMemory(health))) return false;
-  const TimePoint now = rpc_.runtime().GetTime();
+  const TimePoint now = context_.now;
   if (now > admin_memory_end_ + kMemoryCheckInterval) {
     admin_memory_end_ = now + kIntervalsBetweenMoves * GetReportInterval(*placement);
     memory_request_end_ = admin_memory_end_;
@@ -305,45 +238,44 @@ bool Reconciler::AwaitFreeMemory(const wire::AdminRequest& request) {
 
 void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request,
                                     const wire::HealthReply& probes) {
-  if (!HasRunInTerm()) return log_.RedirectToLeader(caller);
+  if (!HasRunInTerm()) return context_.RedirectToLeader(caller);
   silent_nodes_ = {probes.silent_nodes().begin(), probes.silent_nodes().end()};
-  const auto placement = context_.map.GetPlacement();
+  const auto placement = context_.placement;
   const ClusterHealth health = GetHealth(*placement, request, /*trusts_reports=*/false);
   Result<wire::Placement> next = ApplyAdminRequest(*placement, request, health);
-  if (!next) return log_.RedirectToLeader(caller);
+  if (!next) return context_.RedirectToLeader(caller);
   if (ProposeChange(*placement, std::move(*next))) return;  // The caller's next copy is answered.
   if (witnesses_.IsRemovalUnstored(*placement)) return;
   // After this reply, the caller may stop the removed nodes or this leader.
-  if (witnesses_.IsConfirmationPending(*placement, rpc_.runtime().GetTime())) return;
+  if (witnesses_.IsConfirmationPending(*placement, context_.now)) return;
   wire::Message reply;
   wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
   if (!probes.silent_nodes().empty() || !probes.unready_nodes().empty()) list.set_is_settled(false);
   if (blocked_index_ || !witnesses_.HasRemainingMajority(*placement)) {
     list.set_warning(witnesses_.DescribeMissingWitnesses(*placement, blocked_index_.value_or(0)));
   }
-  rpc_.Reply(caller, std::move(reply));
+  context_.SendReply(caller, std::move(reply));
 }
 
 bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement next) {
-  const uint64_t log_revision = log_.GetPlacement().revision();
-  const uint64_t min_revision = log_.GetBounds().forced_recovery_count << kRevisionBitsPerRecovery;
+  const uint64_t log_revision = context_.log_placement_revision;
+  const uint64_t min_revision = context_.bounds.forced_recovery_count << kRevisionBitsPerRecovery;
   if (placement.revision() < min_revision) {
     // A forced recovery of an earlier release may have lost node ids that are in use.
     next.set_next_node_id(next.next_node_id() + kMaxNodeCount);
   }
-  witnesses_.UpdateSilentRemovals(placement, next,
-                                  rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
+  witnesses_.UpdateSilentRemovals(placement, next, context_.now + kRemovalConfirmationTimeout);
   if (placement.revision() == log_revision &&
       next.SerializeAsString() == placement.SerializeAsString()) {
     return false;
   }
-  LogChanges(rpc_.runtime(), placement, next);
+  LogChanges(context_, placement, next);
   next.set_revision(std::max(placement.revision() + 1, min_revision));
   if (std::ranges::any_of(placement.nodes(),
                           [&](const auto& node) { return !FindNode(next, node.id()); })) {
     next.set_last_removal_revision(next.revision());
   }
-  log_.ProposePlacement(std::move(next), log_revision);
+  context_.AddAction(ProposePlacementAction{std::move(next), log_revision});
   return true;
 }
 

@@ -37,8 +37,7 @@ std::optional<Error> ReplicaOutageMonitor::CheckOutage(const ReportTable& report
   bool has_outage = false;
   for (const ReplicaSetId set : unserved_sets) {
     const bool is_forest = set.service == ServiceKind::kForest;
-    const auto& nodes =
-        (is_forest ? placement.forest() : FindSlotReplicas(placement, set.slot)).nodes();
+    const auto& nodes = GetReplicaSet(placement, set.service, set.slot).nodes();
     const auto may_serve = [&](NodeId node) {
       return reports.AwaitsFirstReport({node, set.service}) ||
              (!is_forest && working_shards.contains(node));

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "cluster/control/problems.h"
+#include "cluster/control/health_summary.h"
 
 namespace spantree {
 

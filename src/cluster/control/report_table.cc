@@ -3,6 +3,7 @@
 #include "cluster/member/progress_monitor.h"
 #include "cluster/member/reports.h"
 #include "cluster/topology/sizing.h"
+#include "graph/check.h"
 
 namespace spantree {
 namespace {
@@ -52,6 +53,9 @@ void ReportTable::StartTerm(uint64_t term) {
 void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& placement) {
   const auto previous = std::exchange(placement_, placement);
   if (previous == placement) return;
+  // FindClaim compares the revisions of reports with a range that ends at this one.
+  SPANTREE_CHECK(!previous || previous->revision() < placement->revision(),
+                 "previous_revision={} revision={}", previous->revision(), placement->revision());
   // A script that repeats a drain must not keep the replicas from moving.
   if (!previous || previous->revision() + 1 != placement->revision() ||
       SerializeWithoutRevisions(*previous) != SerializeWithoutRevisions(*placement)) {
@@ -62,7 +66,7 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   for (const wire::NodeInfo& node : placement->nodes()) {
     for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
       if (!IsServiceActive(*placement, {node.id(), kind})) continue;
-      const TimePoint now = runtime_.GetTime();
+      const TimePoint now = context_.now;
       services_.try_emplace(
           {node.id(), kind},
           ServiceState{.healthy_time = now - outages_.GetDuration({node.id(), kind}),
@@ -70,11 +74,19 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
                        .progress_time = now});
     }
   }
+  // The lookups by the address of an assigned replica rely on this.
+  VisitReplicaSets(
+      *placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+        for (const NodeId node : replicas.nodes()) {
+          SPANTREE_CHECK(services_.contains({node, service}), "revision={} slot={} node={}",
+                         placement->revision(), slot, node);
+        }
+      });
 }
 
-void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options,
-                             bool needs_truncation) {
-  const TimePoint now = batch_times_[sender] = runtime_.GetTime();
+void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
+  const bool needs_truncation = context_.status.is_full || context_.status.is_between_bulk_runs;
+  const TimePoint now = batch_times_[sender] = context_.now;
   stamp_.set_batch_number(stamp_.batch_number() + 1);
   for (wire::ServiceReport& report : *batch.mutable_reports()) {
     node_report_times_[report.node()] = now;
@@ -99,7 +111,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const Clus
     }
     state.report = std::move(report);
     RecordProgress(state, now);
-    state.restarts.RecordReport(state.report, now, options, needs_truncation);
+    state.restarts.RecordReport(state.report, now, context_.options, needs_truncation);
     state.has_stalled_replica = HasStalledReplica(state.report);
     state.estimated_bytes = 0;
     for (const auto& replica : state.report.replicas())
@@ -109,7 +121,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const Clus
 
 void ReportTable::ShortenOutages(Duration duration) {
   for (auto& [address, state] : services_) {
-    state.healthy_time = std::min(state.healthy_time + duration, runtime_.GetTime());
+    state.healthy_time = std::min(state.healthy_time + duration, context_.now);
   }
 }
 
@@ -119,7 +131,7 @@ Duration ReportTable::GetReportTimeout() const {
 
 bool ReportTable::IsReachable(const ServiceState& state) const {
   if (!state.report_time) return false;
-  const Duration age = runtime_.GetTime() - *state.report_time;
+  const Duration age = context_.now - *state.report_time;
   if (age < GetReportTimeout()) return true;
   return state.hub && age < kHubFailoverTimeout &&
          batch_times_.at(*state.hub) - *state.report_time < GetReportTimeout() * 3 / 2;
@@ -129,13 +141,13 @@ bool ReportTable::IsNodeReachable(Address address) const {
   const auto service = services_.find(address);
   if (service != services_.end() && IsReachable(service->second)) return true;
   const auto node = node_report_times_.find(address.node);
-  return node != node_report_times_.end() && runtime_.GetTime() - node->second < GetReportTimeout();
+  return node != node_report_times_.end() && context_.now - node->second < GetReportTimeout();
 }
 
 std::vector<NodeId> ReportTable::ListSupersededNodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, time] : superseded_times_) {
-    if (runtime_.GetTime() - time < GetReportTimeout() && FindNode(*placement_, node) &&
+    if (context_.now - time < GetReportTimeout() && FindNode(*placement_, node) &&
         !IsNodeReachable({node, ServiceKind::kGateway})) {
       nodes.push_back(node);
     }
@@ -189,12 +201,11 @@ uint64_t ReportTable::GetFreeMemoryBytes(Address address) const {
          std::min(report.free_memory_bytes(), required_bytes - report.required_memory_bytes());
 }
 
-uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
-                                      double max_memory_utilization) const {
+uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica) const {
   const double estimated_bytes = SumEstimatedBytes(address.node);
   const wire::ServiceReport& report = services_.at(address).report;
   const uint64_t limit_bytes = FindNode(*placement_, address.node)->memory_bytes();
-  double max_bytes = max_memory_utilization * limit_bytes;
+  double max_bytes = context_.options.max_memory_utilization * limit_bytes;
   // The free memory of a slot's target excludes the epoch reserve already.
   const uint64_t reserve_bytes = GetEpochReserveBytes(ServiceKind::kShard, limit_bytes);
   if (max_bytes > reserve_bytes && !FindReplica(placement_->forest(), address.node))
@@ -254,17 +265,16 @@ bool ReportTable::IsServing(Address address, Slot slot) const {
 
 bool ReportTable::AwaitsFirstReport(Address address) const {
   const ServiceState& state = services_.at(address);
-  return !state.report_time && runtime_.GetTime() - state.start_time < GetReportTimeout();
+  return !state.report_time && context_.now - state.start_time < GetReportTimeout();
 }
 
 bool ReportTable::IsFirstReportInTransit(const ServiceState& state) const {
-  return !state.report_time &&
-         runtime_.GetTime() - state.start_time < 2 * GetReportInterval(*placement_);
+  return !state.report_time && context_.now - state.start_time < 2 * GetReportInterval(*placement_);
 }
 
 bool ReportTable::HasTimedOut(const ServiceState& state, Duration timeout) const {
   if (!state.report_time) timeout = std::max(timeout, GetReportTimeout());
-  return !IsFirstReportInTransit(state) && runtime_.GetTime() - state.healthy_time > timeout;
+  return !IsFirstReportInTransit(state) && context_.now - state.healthy_time > timeout;
 }
 
 }  // namespace spantree

@@ -9,12 +9,17 @@
 #include <map>
 
 #include "cluster/control/capacity_table.h"
+#include "cluster/control/control_context.h"
 #include "cluster/control/outage_table.h"
 #include "cluster/control/restart_monitor.h"
-#include "cluster/topology/cluster_map.h"
 #include "cluster/topology/placement.h"
 
 namespace spantree {
+
+inline const wire::ReplicaSet& GetReplicaSet(const wire::Placement& placement, ServiceKind service,
+                                             Slot slot) {
+  return service == ServiceKind::kForest ? placement.forest() : FindSlotReplicas(placement, slot);
+}
 
 class ReportTable {
  public:
@@ -33,8 +38,8 @@ class ReportTable {
     RestartMonitor restarts;
   };
 
-  ReportTable(const Runtime& runtime, const OutageTable& outages)
-      : runtime_(runtime), outages_(outages) {}
+  ReportTable(const ControlContext& context, const OutageTable& outages)
+      : context_(context), outages_(outages) {}
 
   const std::map<Address, ServiceState>& services() const { return services_; }
   const wire::Placement& placement() const { return *placement_; }
@@ -48,8 +53,7 @@ class ReportTable {
   void StartTerm(uint64_t term);
   // Starts to track the services that have become active, and forgets the inactive ones.
   void SetPlacement(const std::shared_ptr<const wire::Placement>& placement);
-  void AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options,
-                  bool needs_truncation);
+  void AddReports(NodeId sender, wire::ReportBatch& batch);
   // Excludes `duration` from the time since each service was last healthy.
   void ShortenOutages(Duration duration);
 
@@ -72,8 +76,7 @@ class ReportTable {
   uint64_t GetFreeMemoryBytes(Address address) const;
   // The estimate in `replica`, reduced if the estimates of all replicas that the node of `address`
   // holds exceed what it may use.
-  uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
-                           double max_memory_utilization) const;
+  uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica) const;
   // Records the replicas that each node serves now, unless it exceeds its memory limit.
   void UpdateProvenCapacities();
   // True if a node has less free memory than the estimates of its replicas.
@@ -92,7 +95,7 @@ class ReportTable {
   Duration GetReportTimeout() const;
   uint64_t SumEstimatedBytes(NodeId node) const;
 
-  const Runtime& runtime_;
+  const ControlContext& context_;
   const OutageTable& outages_;
   wire::ReportStamp stamp_;
   std::shared_ptr<const wire::Placement> placement_;

@@ -1,0 +1,13 @@
+// When a forest or slot replica counts as failed, and its node as a substitute, as pure functions
+// of the reports. The planner (cluster/topology/placement.h) replaces the failed replicas.
+#pragma once
+
+#include "cluster/control/report_table.h"
+
+namespace spantree {
+
+// As a ConditionSource.
+ReplicaCondition GetReplicaCondition(const ControlContext& context, const ReportTable& reports,
+                                     Address address, Slot slot);
+
+}  // namespace spantree
