@@ -1,6 +1,3 @@
-// The nodes verify a checkpoint of an earlier release by comparing the files of the slot's replicas
-// (upgrade/checkpoints/checkpoint_comparison.h). A plan removes the lost replicas from the map, so
-// that comparison then passes with too few files. This file applies its rules to the previous map.
 #include "recovery/slot_verification.h"
 
 #include <fmt/ranges.h>
@@ -11,14 +8,12 @@
 #include "cluster/topology/slot_table.h"
 #include "graph/check.h"
 #include "recovery/loss_evidence.h"
-#include "upgrade/checkpoints/checkpoint_rules.h"
+#include "upgrade/checkpoints/survivor_comparison.h"
 
 namespace spantree {
 namespace {
 
 using Checkpoint = wire::SlotCheckpointSummary;
-using CheckpointsByNode = std::map<NodeId, const Checkpoint*>;
-using UnverifiedSlot = wire::RecoveryPlan::UnverifiedSlot;
 
 bool IsContinued(const Checkpoint& checkpoint, const wire::History& history) {
   const CheckpointHeader header{Epoch(checkpoint.epoch()), Version(checkpoint.version())};
@@ -92,39 +87,6 @@ void CheckEverySlotHasCheckpoint(const wire::DirectorySummary& source, const Sur
                   source.log().last_epoch_version(), fmt::join(missing_slots, ", "), other_remedy));
 }
 
-// Returns nullopt if one of `checkpoints` needs no comparison, or if they suffice for one.
-std::optional<UnverifiedSlot> FindUnverifiedSlot(int slot, const CheckpointsByNode& checkpoints,
-                                                 const wire::StoredLogSummary& log) {
-  const bool had_forced_recovery = log.history().first_release_recovery_count() > 0;
-  const auto needs_comparison = [&](const Checkpoint* checkpoint) {
-    return IsUnverifiedCheckpoint(log.history(), checkpoint->history(),
-                                  checkpoint->is_unnamed_and_empty());
-  };
-  if (!std::ranges::all_of(checkpoints | std::views::values, needs_comparison)) return std::nullopt;
-  // A misplaced file is an accident of one node, but many can miss the same forced recovery.
-  if (!had_forced_recovery && checkpoints.size() > 1) return std::nullopt;
-
-  UnverifiedSlot result;
-  for (const NodeId node : log.placement().slots(slot).home_nodes()) {
-    if (!checkpoints.contains(node)) result.add_missing_nodes(node);
-  }
-  if (result.missing_nodes().empty()) return std::nullopt;
-  std::ranges::sort(*result.mutable_missing_nodes());
-  for (const NodeId node : checkpoints | std::views::keys) result.add_nodes(node);
-  result.set_slot(slot);
-  result.set_cause(had_forced_recovery ? UnverifiedSlot::FORCED_RECOVERY
-                                       : UnverifiedSlot::UNNAMED_EMPTY_FILE);
-  return result;
-}
-
-// True if `survivor` has no record of a forced recovery of release 0.1.0 that `checkpoint` may
-// follow. Such a checkpoint has no history that would show whether its links were discarded.
-bool HasMissedRecovery(const wire::DirectorySummary& survivor, const Checkpoint& checkpoint,
-                       const wire::History& history) {
-  return checkpoint.history().timelines().empty() &&
-         FindMaxFirstReleaseRecoveryCount(survivor) < history.first_release_recovery_count();
-}
-
 }  // namespace
 
 void VerifySlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
@@ -134,19 +96,13 @@ void VerifySlotCheckpoints(const wire::DirectorySummary& source, const Survivors
   if (!log.has_min_checkpoint_version()) return;
   const auto slots = FindUsableCheckpoints(log, survivors, plan.history());
   CheckEverySlotHasCheckpoint(source, survivors, slots);
+  const auto count_recoveries = [&](NodeId node) {
+    return FindMaxFirstReleaseRecoveryCount(*survivors.at(node));
+  };
   for (int slot = 0; std::cmp_less(slot, slots.size()); ++slot) {
-    std::optional<UnverifiedSlot> unverified = FindUnverifiedSlot(slot, slots[slot], log);
-    if (!unverified) continue;
-    if (std::ranges::all_of(slots[slot], [&](const auto& entry) {
-          return HasMissedRecovery(*survivors.at(entry.first), *entry.second, log.history());
-        })) {
-      throw InputError(fmt::format(
-          "the only checkpoints of slot {}, on nodes {}, may be of a history that a forced "
-          "recovery of release 0.1.0 has discarded; add the directories of the slot's other "
-          "replicas, or restore a backup into a new cluster",
-          slot, fmt::join(unverified->nodes(), ", ")));
+    if (auto unverified = CheckSurvivingCheckpoints(slot, slots[slot], log, count_recoveries)) {
+      *plan.add_unverified_slots() = *std::move(unverified);
     }
-    *plan.add_unverified_slots() = *std::move(unverified);
   }
 }
 
