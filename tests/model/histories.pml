@@ -1,4 +1,4 @@
-/* Diverged histories of one generation: which one is superseded, as in src/raft/history.cc. log.pml
+/* Diverged histories of one generation: which one is superseded, as in log/history_merge.cc. log.pml
  * shows when they cannot arise; here disk images create them freely. All committed entries form one
  * tree, and their ids rise with time.
  *
