@@ -10,40 +10,34 @@ namespace {
 using enum RoundGroups::State;
 using Step = StepFunction::Step;
 
-// Estimates from bench/shard. They affect speed, never a result.
+// An estimate from bench/shard. It affects speed, never a result.
 constexpr uint64_t kNsPerInterval = 4;
-constexpr uint64_t kNsPerTestedInterval = 100;
 
-constexpr uint32_t kRemoved = UINT32_MAX;
-constexpr int kFirstRemovalRound = 4;
-// With more intervals, large groups are interleaved, and removing some does not repay the tests.
-constexpr size_t kMaxTestedIntervalsPerFragment = 16;
-constexpr size_t kMaxTestedBucketCount = 4;
-constexpr size_t kMaxTestedEntryCount = 128;
-constexpr size_t kIntervalsPerTask = 1 << 15;
-constexpr size_t kTestedIntervalsPerTask = 1024;
-constexpr size_t kIntervalPrefetchDistance = 8;
+constexpr uint32_t kAbsent = UINT32_MAX;
+constexpr size_t kIntervalsPerTask = 1 << 14;
+
+// The links between two ranges of one group force descents, and long ranges have many of them. A
+// hole costs only the links of its own positions.
+bool ShouldSpanHole(uint64_t previous_length, uint64_t hole_length, uint64_t next_length) {
+  constexpr uint64_t kMinLongRangeLength = 256;
+  constexpr uint64_t kMinLengthRatio = 4;
+  return previous_length >= std::max(kMinLongRangeLength, kMinLengthRatio * hole_length) &&
+         hole_length <= std::max(kMinLongRangeLength, next_length);
+}
 
 }  // namespace
 
-GroupRange GroupIntervals::GetRange(size_t interval_index) const {
-  const auto [start, group] = intervals_[interval_index];
-  return {start, GetLastArgument(intervals_, interval_index), group};
-}
-
-// Gives each interval the group get_group(index), which may be kRemoved, and joins equal
-// neighbours.
-template <class GetGroup>
-void GroupIntervals::RegroupIntervals(size_t grain_size, GetGroup get_group) {
+// Joins the adjacent intervals of each group.
+void GroupIntervals::RegroupIntervals(const RoundGroups& groups) {
   UninitializedVector<Step> kept(intervals_.size());
-  const IndexRanges ranges(intervals_.size(), grain_size);
+  const IndexRanges ranges(intervals_.size(), kIntervalsPerTask);
   std::vector<std::span<Step>> parts(ranges.size());
   ranges.VisitRanges([&](size_t range, size_t begin, size_t end) {
     size_t kept_end = begin;
-    uint32_t previous_group = kRemoved;
+    uint32_t previous_group = kAbsent;
     for (size_t index = begin; index < end; ++index) {
-      const uint32_t own_group = get_group(index);
-      const uint32_t group = own_group == kRemoved ? previous_group : own_group;
+      const uint32_t root = groups.roots[intervals_[index].value];
+      const uint32_t group = groups.states[root] == kIsolated ? previous_group : root;
       kept[kept_end] = {intervals_[index].start, group};
       kept_end += group != std::exchange(previous_group, group);
     }
@@ -61,41 +55,34 @@ void GroupIntervals::RegroupIntervals(size_t grain_size, GetGroup get_group) {
   intervals_ = interval_storage_ = std::move(kept);
 }
 
-// Reads only a few entries, and returns true if the range has more.
-bool GroupIntervals::MayHaveCrossingLink(const GroupRange& range, const RoundGroups& groups) const {
-  for (const RangeIndex* index : indexes_) {
-    const int shift = index->bucket_shift();
-    const size_t end_bucket = size_t{std::min(range.last, index->GetLastPosition()) >> shift} + 1;
-    if (end_bucket > (range.first >> shift) + kMaxTestedBucketCount) return true;
-    for (size_t bucket = range.first >> shift; bucket < end_bucket; ++bucket) {
-      const auto entries = index->GetBucketEntries(bucket, bucket + 1);
-      if (entries.size() > kMaxTestedEntryCount) return true;
-      for (const auto [rank_and_offset, other_position] : entries) {
-        if (!range.ContainsPosition(bucket << shift | (rank_and_offset & ((1U << shift) - 1)))) {
-          continue;
-        }
-        const uint32_t other_group = FindGroup(other_position, groups);
-        if (other_group != range.group && groups.states[other_group] != kIsolated) return true;
-      }
+// Of the intervals [begin, end).
+LargeVector<GroupRange> GroupIntervals::ListRanges(const RoundGroups& groups, size_t begin,
+                                                   size_t end) const {
+  // Listing the searched intervals first avoids a mispredicted branch for each interval.
+  UninitializedVector<uint32_t> indexes(end - begin);
+  size_t count = 0;
+  for (size_t index = begin; index < end; ++index) {
+    indexes[count] = index;
+    count += groups.states[intervals_[index].value] == kSearched;
+  }
+  LargeVector<GroupRange> ranges;
+  ranges.reserve(count);
+  std::vector<uint32_t> last_range_indexes(groups.roots.size(), kAbsent);  // By root.
+  for (const uint32_t index : std::span(indexes).first(count)) {
+    const auto [first, group] = intervals_[index];
+    const GroupRange range = {first, GetLastArgument(intervals_, index), group};
+    if (uint32_t& last_index = last_range_indexes[group];
+        last_index != kAbsent &&
+        ShouldSpanHole(ranges[last_index].GetLength(), first - ranges[last_index].last - 1,
+                       range.GetLength())) {
+      const uint32_t hole_first = std::exchange(ranges[last_index].last, range.last) + 1;
+      ranges.push_back({hole_first, first - 1, group, /*is_outside=*/true});
+    } else {
+      last_index = ranges.size();
+      ranges.push_back(range);
     }
   }
-  return false;
-}
-
-// Such an interval may split that of another group, whose links between the two parts would all
-// force descents.
-void GroupIntervals::RemoveIntervalsWithoutCrossingLinks(const RoundGroups& groups) {
-  const auto get_start = [&](size_t step) {
-    return intervals_[std::min(step, intervals_.size() - 1)].start;
-  };
-  RegroupIntervals(kTestedIntervalsPerTask, [&](size_t step) {
-    for (const RangeIndex* index : indexes_) {
-      const uint32_t last = index->GetLastPosition();
-      index->PrefetchBucketOffset(std::min(get_start(step + 2 * kIntervalPrefetchDistance), last));
-      index->PrefetchBucketEntries(std::min(get_start(step + kIntervalPrefetchDistance), last));
-    }
-    return MayHaveCrossingLink(GetRange(step), groups) ? intervals_[step].value : kRemoved;
-  });
+  return ranges;
 }
 
 std::span<const GroupRange> GroupIntervals::GetSearchedRanges(const RoundGroups& groups,
@@ -104,29 +91,10 @@ std::span<const GroupRange> GroupIntervals::GetSearchedRanges(const RoundGroups&
     return searched_ranges_;
   }
   budget.AddCost(kNsPerInterval * intervals_.size());
-  RegroupIntervals(kIntervalsPerTask, [&](size_t index) {
-    const uint32_t root = groups.roots[intervals_[index].value];
-    return groups.states[root] == kIsolated ? kRemoved : root;
-  });
-  // The first rounds change many small groups. The later ones search the groups that gain.
-  const size_t max_tested_count =
-      std::max(kMaxTestedIntervalsPerFragment * groups.roots.size(), 4 * kTestedIntervalsPerTask);
-  if (round_number_ >= kFirstRemovalRound && intervals_.size() <= max_tested_count &&
-      !std::exchange(has_removed_intervals_, true)) {
-    budget.AddCost(kNsPerTestedInterval * intervals_.size());
-    if (!budget.IsExceeded()) RemoveIntervalsWithoutCrossingLinks(groups);
-  }
-  searched_ranges_ =
-      ConcatenateRanges(intervals_.size(), kIntervalsPerTask, [&](size_t begin, size_t end) {
-        UninitializedVector<GroupRange> ranges(end - begin);
-        size_t count = 0;
-        for (size_t index = begin; index < end; ++index) {
-          ranges[count] = GetRange(index);
-          count += groups.states[intervals_[index].value] == kSearched;
-        }
-        ranges.resize(count);
-        return ranges;
-      });
+  RegroupIntervals(groups);
+  searched_ranges_ = ConcatenateRanges(
+      intervals_.size(), kIntervalsPerTask,
+      [&](size_t begin, size_t end) { return ListRanges(groups, begin, end); });
   return searched_ranges_;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/range_index.h"
+#include "graph/step_function.h"
 #include "shard/search_budget.h"
 
 namespace spantree {
@@ -25,41 +25,38 @@ struct GroupRange {
   uint32_t first;
   uint32_t last;
   uint32_t group;
+  bool is_outside = false;  // Whether the group has none of the positions.
 
+  uint64_t GetLength() const { return uint64_t{last} - first + 1; }
   bool ContainsPosition(uint32_t position) const { return position - first <= last - first; }
 };
 
 // The intervals of the groups in one coordinate system, which several tiers can have.
 class GroupIntervals {
  public:
-  // `fragments` and each `index` must outlive this.
+  // `fragments` must outlive this.
   explicit GroupIntervals(const StepFunction& fragments) : fragments_(fragments) {}
-  void AddIndex(const RangeIndex& index) { indexes_.push_back(&index); }
 
   const StepFunction& fragments() const { return fragments_; }
   uint32_t FindGroup(uint32_t position, const RoundGroups& groups) const {
     return groups.roots[fragments_.GetValue(position)];
   }
 
-  // Returns the intervals of the searched groups, in order. One may include positions of other
-  // groups, at which no indexed link between two groups has a site.
+  // Returns ranges that cover the searched groups. A range may span *holes*: short intervals of
+  // other groups, each of which is also returned, with `is_outside` set. A link that leaves a group
+  // thus leaves all of its ranges or one of its holes. The ranges of one group are in order.
   std::span<const GroupRange> GetSearchedRanges(const RoundGroups& groups, SearchBudget& budget);
 
  private:
-  GroupRange GetRange(size_t interval_index) const;
-  template <class GetGroup>
-  void RegroupIntervals(size_t grain_size, GetGroup get_group);
-  bool MayHaveCrossingLink(const GroupRange& range, const RoundGroups& groups) const;
-  void RemoveIntervalsWithoutCrossingLinks(const RoundGroups& groups);
+  void RegroupIntervals(const RoundGroups& groups);
+  LargeVector<GroupRange> ListRanges(const RoundGroups& groups, size_t begin, size_t end) const;
 
   const StepFunction& fragments_;
-  std::vector<const RangeIndex*> indexes_;
-  // Position -> root. A removed interval counts as part of the previous one.
+  // Position -> root. An interval of an isolated group counts as part of the previous one.
   std::span<const StepFunction::Step> intervals_ = fragments_.steps();
   UninitializedVector<StepFunction::Step> interval_storage_;
-  UninitializedVector<GroupRange> searched_ranges_;
+  LargeVector<GroupRange> searched_ranges_;
   int round_number_ = 0;  // Of `searched_ranges_`.
-  bool has_removed_intervals_ = false;
 };
 
 }  // namespace spantree

@@ -125,7 +125,6 @@ class TierSearch::Worker {
   // The nodes [begin, end) of one level, which are within `interval`.
   struct NodeRun {
     Range interval;
-    bool is_outside;        // Whether `interval` is entirely outside its group, or inside.
     uint32_t min_rank = 0;  // Of the links that the nodes can add.
     int level = 0;
     uint32_t begin = 0;
@@ -184,18 +183,18 @@ class TierSearch::Worker {
       const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
       SearchRange(first, limit - 1,
                   {next == intervals.begin() ? 0 : next[-1].last + 1,
-                   next == intervals.end() ? UINT32_MAX : next->first - 1, group},
-                  /*is_outside=*/true);
+                   next == intervals.end() ? UINT32_MAX : next->first - 1, group,
+                   /*is_outside=*/true});
     }
   }
 
   // [first, last] is a part of `interval`, within which no link leaves the group. The result is
   // complete only after FinishRuns.
-  void SearchRange(uint32_t first, uint32_t last, const Range& interval, bool is_outside = false) {
+  void SearchRange(uint32_t first, uint32_t last, const Range& interval) {
     if (IsBudgetExceeded()) return;
     const uint32_t first_bucket = first >> index_.bucket_shift();
     const uint32_t last_bucket = last >> index_.bucket_shift();
-    const NodeRun run = {.interval = interval, .is_outside = is_outside};
+    const NodeRun run = {.interval = interval};
     const auto add_bucket = [&](uint32_t bucket, uint32_t first_offset, uint32_t last_offset) {
       AddRun(run, 0, bucket, bucket + 1);
       runs_.back().first_offset = first_offset;
@@ -282,7 +281,7 @@ class TierSearch::Worker {
       // The node's other outgoing links are heavier than all of its lightest ones.
       if (GetRank(entries[lightest_count - 1]) >= GetBestRank(run_.interval.group)) continue;
       if (const auto min_rank = SearchRecords(entries.subspan(lightest_count))) {
-        AddRun({.interval = run_.interval, .is_outside = run_.is_outside, .min_rank = *min_rank},
+        AddRun({.interval = run_.interval, .min_rank = *min_rank},
                run_.level - 1, kFanOut * node, kFanOut * (node + 1));
       }
     }
@@ -339,11 +338,11 @@ class TierSearch::Worker {
       return search_.intervals_.FindGroup(position, groups_) == run_.interval.group;
     };
     const uint32_t rank = GetRank(entry);
-    if (is_in_group(entry.other_position) != run_.is_outside ||
+    if (is_in_group(entry.other_position) != run_.interval.is_outside ||
         !search_.tier_.is_live().IsSet(rank) || search_.excluded_ranks_.contains(rank)) {
       return false;
     }
-    // The entry's own site may be in a removed interval of another group.
+    // The entry's own site may be in a hole, or in an isolated group.
     const Label label = (*search_.tier_.segment().labels)[rank];
     if (is_in_group(label.position_a.value) == is_in_group(label.position_b.value)) return false;
     const std::atomic_ref best_rank(best_ranks_[run_.interval.group]);
@@ -365,18 +364,16 @@ class TierSearch::Worker {
 };
 
 TierSearch::TierSearch(const Tier& tier, GroupIntervals& intervals)
-    : tier_(tier), intervals_(intervals), first_live_rank_(tier.is_live().FindSetBit(0)) {
-  intervals.AddIndex(index());
-}
+    : tier_(tier), intervals_(intervals), first_live_rank_(tier.is_live().FindSetBit(0)) {}
 
 void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t> best_ranks,
                                    SearchBudget& budget) {
   // A task has all ranges of one large group, or some ranges of small groups.
   const auto is_large = [&](const Range& range) {
-    return groups.sizes[range.group] >> index().block_shift() >= kMinBlocksPerLargeGroup;
+    return !range.is_outside && groups.sizes[range.group] >> index().block_shift() >= kMinBlocksPerLargeGroup;
   };
-  UninitializedVector<Range> ranges;
-  UninitializedVector<Range> large_ranges;
+  LargeVector<Range> ranges;
+  LargeVector<Range> large_ranges;
   for (Range range : intervals_.GetSearchedRanges(groups, budget)) {
     range.last = std::min(range.last, index().GetLastPosition());
     if (range.first > range.last || !HasLighterLink(best_ranks[range.group])) continue;
