@@ -9,10 +9,11 @@ namespace spantree {
 
 using enum CompactionPlan::Kind;
 
-Compaction::Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is_indexed)
+Compaction::Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is_indexed,
+                       bool needs_key_prefix)
     : plan_(plan),
       is_indexed_(is_indexed),
-      may_build_prefix_(is_indexed && plan.kind == kMerge &&
+      may_build_prefix_(is_indexed && needs_key_prefix && plan.kind == kMerge &&
                         IsKeyPrefixDue(CountPendingPieces(tiers.subspan(plan.first_index - 1)),
                                        CountStoredLinks(tiers))),
       end_index_(plan.end_index) {

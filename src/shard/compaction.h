@@ -12,7 +12,8 @@ namespace spantree {
 // All methods but BuildResult belong to the store's thread.
 class Compaction {
  public:
-  Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is_indexed);
+  Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is_indexed,
+             bool needs_key_prefix);
 
   const CompactionPlan& plan() const { return plan_; }
   // The store's index of the first tier above the pinned ones.
@@ -25,7 +26,7 @@ class Compaction {
   // Makes a BuildResult that is queued or running omit the remaining indexes, which take most of
   // its time.
   void CancelIndexing() { is_indexed_ = false; }
-  // Takes a GetRelativeBacklog. The sum decides the threads of BuildResult's next loops.
+  // Takes a share of the interval between two jobs. The sum decides the threads of BuildResult's next loops.
   void AddBacklog(double backlog) { thread_limit_ = ChooseJobThreadCount(backlog_ += backlog); }
   void BuildResult();
   // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <optional>
 
 #include "graph/fragments.h"
 #include "graph/packed_key.h"
@@ -16,6 +17,8 @@ struct CutSearchResult {
   uint64_t overhead_ns = 0;
   // The search began on the range indexes, and had to finish with a scan.
   bool has_exceeded_budget = false;
+  // Present if the search scanned a KeyPrefix: whether that united most of the large fragments.
+  std::optional<bool> is_prefix_effective;
 };
 
 inline LinkKey GetCrossingKey(const CrossingLink& crossing) { return GetKey(crossing.link); }

@@ -68,6 +68,9 @@ class IndexSearch {
       if (ShouldScanPrefix(index)) {
         ScanPrefix(index);
         map = &maps_.emplace_back(MapToGroups(*map));
+        const Splice& splice = tiers_[index].splice();
+        result_.is_prefix_effective = 2 * EstimateBoundaryShare(splice, *map) <
+                                      EstimateBoundaryShare(splice, *tier_maps_[index]);
       }
       map = &maps_.emplace_back(MapThroughTier(tiers_[index], *map));
     }

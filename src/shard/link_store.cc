@@ -104,7 +104,7 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
   if (tiers_.empty()) return;
   policy_.RecordSplice(splice->piece_count(), GetLinkCount());
   if (splice->piece_count() == 1) return;
-  AddJobBacklog(splice->piece_count(), /*update_count=*/0);
+  AddJobBacklog(GetRelativeBacklog(splice->piece_count(), /*update_count=*/0, GetLinkCount()));
   MergeInForeground();
   tiers_.emplace_back(std::move(splice), Segment());
   const SpliceBacklog backlog = ClassifySpliceBacklog(tiers_);
@@ -123,14 +123,12 @@ void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) 
   RemoveEmptyTiers();
 }
 
-void LinkStore::AddJobBacklog(uint64_t piece_count, uint64_t update_count) {
+void LinkStore::AddJobBacklog(double backlog) {
   // Without an index every search scans, and an eager store is behind already.
   const bool is_urgent = policy_.IsEager() || (policy_.NeedsIndexes() && !tiers_.empty() &&
                                                tiers_.front().LacksRangeIndex());
-  const double backlog =
-      is_urgent ? 1 : GetRelativeBacklog(piece_count, update_count, GetLinkCount());
   for (const auto& compaction : {first_compaction_, second_compaction_}) {
-    if (compaction) compaction->AddBacklog(backlog);
+    if (compaction) compaction->AddBacklog(is_urgent ? 1 : backlog);
   }
 }
 
@@ -151,7 +149,7 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
   const NetChanges net_changes(tiers_, updates);
   SPANTREE_CHECK(labels.size() == 2 * net_changes.put_count(), "label_count={} put_count={}",
                  labels.size(), net_changes.put_count());
-  AddJobBacklog(/*piece_count=*/0, updates.size());
+  AddJobBacklog(GetRelativeBacklog(/*piece_count=*/0, updates.size(), GetLinkCount()));
   Segment segment = BuildChangedSegment(tiers_, net_changes.changes(), labels);
   for (const NetChange& change : net_changes.changes()) {
     if (change.tier_index != NetChange::kAbsent && NeedsRewrite(change)) {
@@ -185,6 +183,7 @@ SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments&
   if (sink) sink(std::exchange(changed_links, {}));
   CutSearchResult cuts = FindCertificate(attempt, fragments, mode);
   search_overhead_ns_ += cuts.overhead_ns;
+  AddJobBacklog(GetRelativeOverhead(cuts.overhead_ns, GetLinkCount()));
   return {std::move(cuts.certificate), std::move(changed_links), cuts.examined_count};
 }
 
@@ -195,6 +194,9 @@ CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Frag
     std::ranges::for_each(tiers_, &Tier::ComputeInverse);
   }
   if (auto result = TrySearchWithoutFullScan(tiers_, attempt, fragments, mode, policy_)) {
+    if (!policy_.NeedsKeyPrefixes()) {
+      for (Tier& tier : tiers_) tier.SetKeyPrefix(nullptr);
+    }
     return std::move(*result);
   }
   policy_.RecordFullScan();
@@ -249,6 +251,7 @@ std::optional<BackgroundJob> LinkStore::StartCompaction() {
   if (!plan) return std::nullopt;
   if (plan->kind == CompactionPlan::Kind::kRebuild && !IsRebuilding()) {
     base_ = base_.StartRebuild(tiers_.size());
+    policy_.RecordRebuild();
   }
   return StartJob(*plan, first_compaction_);
 }
@@ -263,8 +266,8 @@ std::optional<BackgroundJob> LinkStore::StartSecondCompaction() {
 BackgroundJob LinkStore::StartJob(const CompactionPlan& plan,
                                   std::shared_ptr<Compaction>& compaction) {
   const bool is_indexed = plan.first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
-  compaction = std::make_shared<Compaction>(plan, tiers_, is_indexed);
-  AddJobBacklog(/*piece_count=*/0, /*update_count=*/0);
+  compaction = std::make_shared<Compaction>(plan, tiers_, is_indexed, policy_.NeedsKeyPrefixes());
+  AddJobBacklog(0);
   return {[compaction] { compaction->BuildResult(); },
           [this, &compaction] { FinishJob(*std::exchange(compaction, nullptr)); }};
 }

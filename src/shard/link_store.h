@@ -105,8 +105,8 @@ class LinkStore {
   // `relabel_tiers` must call RelabelTiers on all tiers.
   void RelabelInForeground(const std::function<void()>& relabel_tiers);
   void RemoveEmptyTiers();
-  // Gives the running jobs more threads as the store changes.
-  void AddJobBacklog(uint64_t piece_count, uint64_t update_count);
+  // Gives the running jobs more threads as the store changes, and as its searches slow down.
+  void AddJobBacklog(double backlog);
   void MergeInForeground();
   // No tier below this index is merged or removed, since it belongs to the base or to a job.
   size_t CountFixedTiers() const;

@@ -8,6 +8,8 @@ namespace {
 // The weight of a tier is proportional to the time that merging it takes.
 constexpr uint64_t kWeightPerLink = 2;
 constexpr uint64_t kIndexNsPerLink = 50;
+// The time of a search counts this many times that of a job, because an epoch waits for it.
+constexpr uint64_t kSearchTimeWeight = 4;
 
 // A tier is merged when it weighs at most this many times the tiers above it.
 constexpr uint64_t kTierRatio = 3;
@@ -117,7 +119,7 @@ bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& c
   }
   if (!conditions.needs_indexes) return false;
   // Ski rental: index again once the searches have lost as much time as that takes.
-  return (piece_count > 0 && conditions.search_overhead_ns >= kIndexNsPerLink * link_count) ||
+  return (piece_count > 0 && GetRelativeOverhead(conditions.search_overhead_ns, link_count) >= 1) ||
          std::ranges::any_of(tiers, &Tier::LacksRangeIndex);
 }
 
@@ -168,6 +170,11 @@ double GetRelativeBacklog(uint64_t piece_count, uint64_t update_count, uint64_t 
   return static_cast<double>(kMinLinksPerPiece * piece_count +
                              kMinLiveLinksPerDeadLink * update_count) /
          static_cast<double>(std::max<uint64_t>(link_count, 1));
+}
+
+double GetRelativeOverhead(uint64_t overhead_ns, uint64_t link_count) {
+  return static_cast<double>(kSearchTimeWeight * overhead_ns) /
+         static_cast<double>(kIndexNsPerLink * std::max<uint64_t>(link_count, 1));
 }
 
 size_t ChooseJobThreadCount(double backlog) {

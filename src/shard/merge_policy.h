@@ -59,6 +59,9 @@ SpliceBacklog ClassifySpliceBacklog(std::span<const Tier> tiers);
 // The share of the interval between two relabellings, plus that between two rebuilds, which
 // `piece_count` pieces and `update_count` updates take in a store of `link_count` links.
 double GetRelativeBacklog(uint64_t piece_count, uint64_t update_count, uint64_t link_count);
+// The share of the interval between two relabellings in which searches lose `overhead_ns` to
+// outdated coordinates.
+double GetRelativeOverhead(uint64_t overhead_ns, uint64_t link_count);
 // The threads of a job since whose start a relative `backlog` has arrived. A job on all cores
 // preempts the threads of the epochs despite its lower priority, so it gets few unless it is late.
 size_t ChooseJobThreadCount(double backlog);

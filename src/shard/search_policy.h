@@ -24,6 +24,11 @@ class SearchPolicy {
     is_standby_ = false;
   }
   void RecordAbandonedIndexSearch();
+  void RecordPrefixScan(bool is_effective) {
+    ineffective_prefix_count_ = is_effective ? 0 : ineffective_prefix_count_ + 1;
+  }
+  // The lightest links may have changed.
+  void RecordRebuild() { ineffective_prefix_count_ = 0; }
   void RecordFullScan() { splices_since_scan_ = 0; }
 
   uint64_t mean_piece_count() const { return mean_piece_count_; }
@@ -32,8 +37,13 @@ class SearchPolicy {
   bool IsRelabelledBySearch() const { return is_eager_ && splices_since_scan_ <= 1; }
   // False in a standby: a replica that has not searched for a whole relabelling interval.
   bool NeedsIndexes() const { return !is_eager_ && !is_standby_; }
+  // False if the lightest links do not unite the large fragments, as in an expensive region.
+  bool NeedsKeyPrefixes() const { return ineffective_prefix_count_ < kMaxIneffectivePrefixCount; }
 
  private:
+  static constexpr int kMaxIneffectivePrefixCount = 4;
+
+  int ineffective_prefix_count_ = 0;  // Of consecutive scans.
   uint64_t pieces_since_search_ = 0;
   bool is_standby_ = false;
   uint64_t mean_piece_count_ = 0;
