@@ -171,7 +171,6 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
                                SearchMode mode, const ChangedLinksSink& sink) {
-  policy_.RecordSearch();
   const NetChanges attempt(tiers_, updates);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {

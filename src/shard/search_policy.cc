@@ -47,8 +47,6 @@ void SearchPolicy::RecordSplice(uint64_t piece_count, uint64_t link_count) {
   const uint64_t threshold = EstimateFullScanNs(link_count) / (lazy_cost_factor_ * kLazyNsPerPiece);
   is_eager_ = is_overloaded_ && mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
   if (piece_count > 1) ++splices_since_scan_;
-  pieces_since_search_ += piece_count - 1;
-  is_standby_ = kMinLinksPerPiece * pieces_since_search_ > link_count;
 }
 
 void SearchPolicy::RecordAbandonedIndexSearch() {

@@ -19,10 +19,6 @@ class SearchPolicy {
  public:
   void RecordElapsedTime(std::chrono::microseconds duration);
   void RecordSplice(uint64_t piece_count, uint64_t link_count);
-  void RecordSearch() {
-    pieces_since_search_ = 0;
-    is_standby_ = false;
-  }
   void RecordAbandonedIndexSearch();
   void RecordPrefixScan(bool is_effective) {
     ineffective_prefix_count_ = is_effective ? 0 : ineffective_prefix_count_ + 1;
@@ -35,8 +31,8 @@ class SearchPolicy {
   bool IsEager() const { return is_eager_; }
   // Whether a full scan relabelled in the previous epoch. False in a replica that does not search.
   bool IsRelabelledBySearch() const { return is_eager_ && splices_since_scan_ <= 1; }
-  // False in a standby: a replica that has not searched for a whole relabelling interval.
-  bool NeedsIndexes() const { return !is_eager_ && !is_standby_; }
+  // Also in a replica that does not search: the scan of a hedge would delay its node's primary.
+  bool NeedsIndexes() const { return !is_eager_; }
   // False if the lightest links do not unite the large fragments, as in an expensive region.
   bool NeedsKeyPrefixes() const { return ineffective_prefix_count_ < kMaxIneffectivePrefixCount; }
 
@@ -44,8 +40,6 @@ class SearchPolicy {
   static constexpr int kMaxIneffectivePrefixCount = 4;
 
   int ineffective_prefix_count_ = 0;  // Of consecutive scans.
-  uint64_t pieces_since_search_ = 0;
-  bool is_standby_ = false;
   uint64_t mean_piece_count_ = 0;
   // A leaky bucket: the pieces beyond the sustainable rate, up to one relabelling interval.
   uint64_t excess_piece_count_ = 0;
