@@ -8,34 +8,44 @@ namespace spantree {
 inline constexpr size_t kEntriesPerMask = 64;
 
 // Selects, without a branch per entry, the entries of a RangeIndex that are light enough, have
-// their site in a range of offsets of its bucket, and their other site outside a range of
-// positions.
+// their other site outside a range of positions, and their own site within another.
 struct EntryFilter {
-  // Returns one bit for each of at most kEntriesPerMask `entries`. Reads them in multiples of
-  // simd::kLaneCount, which the index's lists and padding allow.
-  uint64_t SelectEntries(std::span<const RangeIndex::Entry> entries) const {
-    const auto* const words = reinterpret_cast<const uint32_t*>(entries.data());
+  // Returns one bit for each of at most kEntriesPerMask `entries` from `begin` on. Reads them in
+  // multiples of simd::kLaneCount, which the index's lists and padding allow.
+  uint64_t SelectEntries(std::span<const RangeIndex::Entry> entries, size_t begin) const {
+    const size_t count = std::min(kEntriesPerMask, entries.size() - begin);
+    const auto* const words = reinterpret_cast<const uint32_t*>(&entries[begin]);
+    simd::Vector indexes = simd::Vector{0, 1, 2, 3} + static_cast<uint32_t>(begin);
     uint64_t bits = 0;
-    for (size_t index = 0; index < entries.size(); index += simd::kLaneCount) {
+    for (size_t index = 0; index < count; index += simd::kLaneCount) {
       const simd::Vector low = simd::LoadVector(words + 2 * index);
       const simd::Vector high = simd::LoadVector(words + 2 * index + simd::kLaneCount);
       const simd::Vector ranks_and_offsets = __builtin_shufflevector(low, high, 0, 2, 4, 6);
       const simd::Vector other_positions = __builtin_shufflevector(low, high, 1, 3, 5, 7);
-      const auto is_selected =
-          (ranks_and_offsets < rank_and_offset_limit) &
-          (((ranks_and_offsets - first_offset) & offset_mask) <= max_offset_distance) &
-          (other_positions - first_position > max_position_distance);
-      bits |= simd::GetSignBits(reinterpret_cast<simd::Vector>(is_selected)) << index;
+      const simd::Vector offsets = ranks_and_offsets & offset_mask;
+      // The highest bit of a difference is set if it is negative.
+      const simd::Vector is_outside =
+          ((indexes - first_bucket_end) & (offsets - first_offset)) |
+          (~(indexes - last_bucket_begin) & (last_offset - offsets));
+      const auto is_leaving = (ranks_and_offsets < rank_and_offset_limit) &
+                              (other_positions - first_position > max_position_distance);
+      bits |= simd::GetSignBits(reinterpret_cast<simd::Vector>(is_leaving) & ~is_outside) << index;
+      indexes += simd::kLaneCount;
     }
-    return entries.size() < kEntriesPerMask ? bits & ((uint64_t{1} << entries.size()) - 1) : bits;
+    return bits & (UINT64_MAX >> (kEntriesPerMask - count));
   }
 
   uint32_t rank_and_offset_limit;
-  uint32_t offset_mask;
-  uint32_t first_offset;
-  uint32_t max_offset_distance;
+  // The other site must not be in [first_position, first_position + max_position_distance].
   uint32_t first_position;
   uint32_t max_position_distance;
+  // The entries before `first_bucket_end` need `first_offset` or more, and those from
+  // `last_bucket_begin` on `last_offset` or less. All five are below 2^31.
+  uint32_t offset_mask = 0;
+  uint32_t first_bucket_end = 0;
+  uint32_t first_offset = 0;
+  uint32_t last_bucket_begin = 0;
+  uint32_t last_offset = 0;
 };
 
 }  // namespace spantree

@@ -8,6 +8,7 @@ namespace spantree {
 namespace {
 
 using enum RoundGroups::State;
+using enum GroupRange::Kind;
 using Step = StepFunction::Step;
 
 // An estimate from bench/shard. It affects speed, never a result.
@@ -56,7 +57,7 @@ void GroupIntervals::RegroupIntervals(const RoundGroups& groups) {
 }
 
 // Of the intervals [begin, end).
-LargeVector<GroupRange> GroupIntervals::ListRanges(const RoundGroups& groups, size_t begin,
+UninitializedVector<GroupRange> GroupIntervals::ListRanges(const RoundGroups& groups, size_t begin,
                                                    size_t end) const {
   // Listing the searched intervals first avoids a mispredicted branch for each interval.
   UninitializedVector<uint32_t> indexes(end - begin);
@@ -65,21 +66,22 @@ LargeVector<GroupRange> GroupIntervals::ListRanges(const RoundGroups& groups, si
     indexes[count] = index;
     count += groups.states[intervals_[index].value] == kSearched;
   }
-  LargeVector<GroupRange> ranges;
-  ranges.reserve(count);
+  UninitializedVector<GroupRange> ranges(count);
+  size_t range_count = 0;
   std::vector<uint32_t> last_range_indexes(groups.roots.size(), kAbsent);  // By root.
   for (const uint32_t index : std::span(indexes).first(count)) {
     const auto [first, group] = intervals_[index];
-    const GroupRange range = {first, GetLastArgument(intervals_, index), group};
+    const GroupRange range = {first, GetLastArgument(intervals_, index), group, kInside};
     if (uint32_t& last_index = last_range_indexes[group];
         last_index != kAbsent &&
         ShouldSpanHole(ranges[last_index].GetLength(), first - ranges[last_index].last - 1,
                        range.GetLength())) {
       const uint32_t hole_first = std::exchange(ranges[last_index].last, range.last) + 1;
-      ranges.push_back({hole_first, first - 1, group, /*is_outside=*/true});
+      ranges[last_index].kind = kHasHoles;
+      ranges[range_count++] = {hole_first, first - 1, group, kOutside};
     } else {
-      last_index = ranges.size();
-      ranges.push_back(range);
+      last_index = range_count;
+      ranges[range_count++] = range;
     }
   }
   return ranges;

@@ -22,10 +22,16 @@ struct RoundGroups {
 
 // The positions [first, last], which are searched for the links of `group`.
 struct GroupRange {
+  enum class Kind : uint8_t {
+    kInside,    // Each position belongs to the group, or to an isolated one.
+    kHasHoles,  // Some belong to other groups.
+    kOutside,   // None belongs to the group.
+  };
+
   uint32_t first;
   uint32_t last;
   uint32_t group;
-  bool is_outside = false;  // Whether the group has none of the positions.
+  Kind kind;
 
   uint64_t GetLength() const { return uint64_t{last} - first + 1; }
   bool ContainsPosition(uint32_t position) const { return position - first <= last - first; }
@@ -43,19 +49,19 @@ class GroupIntervals {
   }
 
   // Returns ranges that cover the searched groups. A range may span *holes*: short intervals of
-  // other groups, each of which is also returned, with `is_outside` set. A link that leaves a group
+  // other groups, each of which is also returned, as Kind::kOutside. A link that leaves a group
   // thus leaves all of its ranges or one of its holes. The ranges of one group are in order.
   std::span<const GroupRange> GetSearchedRanges(const RoundGroups& groups, SearchBudget& budget);
 
  private:
   void RegroupIntervals(const RoundGroups& groups);
-  LargeVector<GroupRange> ListRanges(const RoundGroups& groups, size_t begin, size_t end) const;
+  UninitializedVector<GroupRange> ListRanges(const RoundGroups& groups, size_t begin, size_t end) const;
 
   const StepFunction& fragments_;
   // Position -> root. An interval of an isolated group counts as part of the previous one.
   std::span<const StepFunction::Step> intervals_ = fragments_.steps();
   UninitializedVector<StepFunction::Step> interval_storage_;
-  LargeVector<GroupRange> searched_ranges_;
+  UninitializedVector<GroupRange> searched_ranges_;
   int round_number_ = 0;  // Of `searched_ranges_`.
 };
 

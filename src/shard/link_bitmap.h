@@ -18,6 +18,7 @@ class LinkBitmap {
   }
 
   bool IsSet(size_t index) const { return (words_[index / kWordBits] >> (index % kWordBits)) & 1; }
+  void PrefetchBit(size_t index) const { __builtin_prefetch(&words_[index / kWordBits]); }
   void ClearBit(size_t index) {
     words_[index / kWordBits] &= ~(uint64_t{1} << (index % kWordBits));
   }

@@ -69,12 +69,6 @@ class RangeIndex {
   void PrefetchBucketOffset(uint32_t position) const {
     __builtin_prefetch(&bucket_offsets_[position >> bucket_shift_]);
   }
-  void PrefetchBucketEntries(uint32_t position) const {
-    const Entry* entries = entries_.data() + bucket_offsets_[position >> bucket_shift_];
-    __builtin_prefetch(entries);
-    __builtin_prefetch(entries + kEntriesPerCacheLine);
-    __builtin_prefetch(entries + kPaddingEntryCount);
-  }
 
  private:
   static constexpr size_t kPaddingEntryCount = 2 * kEntriesPerCacheLine;

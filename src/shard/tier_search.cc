@@ -7,18 +7,21 @@ namespace spantree {
 namespace {
 
 using Range = GroupRange;
+using enum GroupRange::Kind;
 
 // Estimates from bench/shard. They affect speed, never a result.
 constexpr uint64_t kNsPerEntry = 1;
 constexpr uint64_t kNsPerList = 25;
 constexpr uint64_t kNsPerLookup = 20;
+constexpr uint64_t kNsPerCandidate = 8;
 
-// A group with fewer positions than this many blocks covers too few to gain from the matrix.
+// A group that covers fewer blocks does not gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
 constexpr size_t kRangesPerTask = 1024;
 constexpr size_t kMixedPartsPerTask = 128;
 constexpr size_t kMixedBlocksPerTask = 32;
 constexpr size_t kRunsPerBatch = 256;
+constexpr size_t kCandidatesPerBatch = 128;
 constexpr size_t kRunPrefetchDistance = 8;
 constexpr size_t kMaxUnorderedEntryCount = 256;
 constexpr size_t kMaxPrefetchedNodeEntryCount = 32;
@@ -54,9 +57,31 @@ class TierSearch::Worker {
     budget_.AddExaminedLinks(examined_count_);
   }
 
-  void SearchIntervals(std::span<const Range> intervals) {
-    for (const Range& interval : intervals) SearchRange(interval.first, interval.last, interval);
-    FinishRuns();
+  // [first, last] is a part of `interval`, within which no link needs to be found. The result is
+  // complete only after FinishRuns.
+  void SearchRange(uint32_t first, uint32_t last, const Range& interval) {
+    const uint32_t first_bucket = first >> index_.bucket_shift();
+    const uint32_t last_bucket = last >> index_.bucket_shift();
+    // The nodes of level 1 between the two buckets.
+    const uint32_t begin = first_bucket / kFanOut + 1;
+    const uint32_t end = last_bucket / kFanOut;
+    if (begin >= end || index_.GetTopLevel() == 0) {
+      AddBucketRun({first, last, interval});
+    } else {
+      const int node_shift = index_.bucket_shift() + RangeIndex::kFanOutBits;
+      AddCover(interval, 1, begin, end);
+      AddBucketRun({first, (begin << node_shift) - 1, interval});
+      AddBucketRun({end << node_shift, last, interval});
+    }
+    if (node_runs_.size() + bucket_runs_.size() >= kRunsPerBatch) FinishRuns();
+  }
+
+  // Breadth-first, so that the cache misses of several runs overlap, and so that the wide nodes
+  // have lowered the best ranks before any descent.
+  void FinishRuns() {
+    VisitRuns(node_runs_, [this](NodeRun run) { SearchNodes(run); });
+    VisitRuns(bucket_runs_, [this](const BucketRun& run) { SearchBuckets(run); });
+    OfferCandidates();
   }
 
   // `intervals` are all those of one group, in order. A block is *inner* if the group covers it,
@@ -122,16 +147,29 @@ class TierSearch::Worker {
     const Range* interval;
   };
 
-  // The nodes [begin, end) of one level, which are within `interval`.
+  // The nodes [begin, end) of a level above 0, which are within `interval`.
   struct NodeRun {
+    int level;
+    uint32_t begin;
+    uint32_t end;
     Range interval;
     uint32_t min_rank = 0;  // Of the links that the nodes can add.
-    int level = 0;
-    uint32_t begin = 0;
-    uint32_t end = 0;
-    // The low bits select the positions of a bucket that is only partly in the searched range.
-    uint32_t first_offset = 0;
-    uint32_t last_offset = UINT32_MAX;
+  };
+
+  // The positions [first, last] of `interval`, which are read from their buckets.
+  struct BucketRun {
+    uint32_t first;
+    uint32_t last;
+    Range interval;
+    uint32_t min_rank = 0;
+  };
+
+  // An entry that leaves its interval.
+  struct Candidate {
+    uint32_t rank;
+    uint32_t other_position;
+    uint32_t group;
+    Range::Kind kind;  // Of the interval.
   };
 
   // Calls `visit(worker, index)` for each index below `count`, on the compute threads.
@@ -146,7 +184,7 @@ class TierSearch::Worker {
 
   uint32_t GetBlock(uint32_t position) const { return position >> index_.block_shift(); }
   Range GetBlockRange(uint32_t block, uint32_t group) const {
-    return {block << index_.block_shift(), index_.GetLastPosition(block), group};
+    return {block << index_.block_shift(), index_.GetLastPosition(block), group, kInside};
   }
   uint32_t GetRank(RangeIndex::Entry entry) const {
     return entry.rank_and_offset >> index_.bucket_shift();
@@ -183,106 +221,102 @@ class TierSearch::Worker {
       const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
       SearchRange(first, limit - 1,
                   {next == intervals.begin() ? 0 : next[-1].last + 1,
-                   next == intervals.end() ? UINT32_MAX : next->first - 1, group,
-                   /*is_outside=*/true});
+                   next == intervals.end() ? UINT32_MAX : next->first - 1, group, kOutside});
     }
-  }
-
-  // [first, last] is a part of `interval`, within which no link leaves the group. The result is
-  // complete only after FinishRuns.
-  void SearchRange(uint32_t first, uint32_t last, const Range& interval) {
-    if (IsBudgetExceeded()) return;
-    const uint32_t first_bucket = first >> index_.bucket_shift();
-    const uint32_t last_bucket = last >> index_.bucket_shift();
-    const NodeRun run = {.interval = interval};
-    const auto add_bucket = [&](uint32_t bucket, uint32_t first_offset, uint32_t last_offset) {
-      AddRun(run, 0, bucket, bucket + 1);
-      runs_.back().first_offset = first_offset;
-      runs_.back().last_offset = last_offset;
-    };
-    if (first_bucket == last_bucket) {
-      add_bucket(first_bucket, first, last);
-    } else {
-      AddCover(run, 0, first_bucket + 1, last_bucket);
-      add_bucket(first_bucket, first, UINT32_MAX);
-      add_bucket(last_bucket, 0, last);
-    }
-    if (runs_.size() >= kRunsPerBatch) FinishRuns();
   }
 
   // Covers the nodes [begin, end) of `level` with the widest nodes. Those come first, because they
   // tend to have the lightest links.
-  void AddCover(const NodeRun& run, int level, uint32_t begin, uint32_t end) {
+  void AddCover(const Range& interval, int level, uint32_t begin, uint32_t end) {
+    const auto add_run = [&](uint32_t run_begin, uint32_t run_end) {
+      if (run_begin < run_end) node_runs_.push_back({level, run_begin, run_end, interval});
+    };
     const uint32_t parent_begin = (begin + kFanOut - 1) / kFanOut;
     const uint32_t parent_end = end / kFanOut;
-    if (level == index_.GetTopLevel() || parent_begin >= parent_end) {
-      return AddRun(run, level, begin, end);
-    }
-    AddCover(run, level + 1, parent_begin, parent_end);
-    AddRun(run, level, begin, kFanOut * parent_begin);
-    AddRun(run, level, kFanOut * parent_end, end);
+    if (level == index_.GetTopLevel() || parent_begin >= parent_end) return add_run(begin, end);
+    AddCover(interval, level + 1, parent_begin, parent_end);
+    add_run(begin, kFanOut * parent_begin);
+    add_run(kFanOut * parent_end, end);
   }
 
-  void AddRun(NodeRun run, int level, uint32_t begin, uint32_t end) {
-    if (begin == end) return;
-    run.level = level;
-    run.begin = begin;
-    run.end = end;
-    runs_.push_back(run);
-    if (level > 0) return;
-    index_.PrefetchBucketOffset(begin << index_.bucket_shift());
-    index_.PrefetchBucketOffset((end - 1) << index_.bucket_shift());
+  [[gnu::always_inline]] void AddBucketRun(const BucketRun& run) {
+    bucket_runs_.push_back(run);
+    index_.PrefetchBucketOffset(run.first);
+    index_.PrefetchBucketOffset(run.last);
   }
 
-  // Breadth-first, so that the cache misses of several runs overlap, and so that the wide nodes
-  // have lowered the best ranks before any descent.
-  void FinishRuns() {
-    for (size_t index = 0, prefetched_count = 0; index < runs_.size() && !IsBudgetExceeded();
-         ++index) {
-      while (prefetched_count < std::min(index + kRunPrefetchDistance, runs_.size())) {
-        PrefetchRun(runs_[prefetched_count++]);
+  // Empties `runs`, to which `visit` may append.
+  template <class Run, class Visit>
+  void VisitRuns(std::vector<Run>& runs, Visit visit) {
+    const auto may_improve_group = [this](const Run& run) {
+      return run.min_rank < GetBestRank(run.interval.group);
+    };
+    for (size_t index = 0, next = 0; index < runs.size() && !IsBudgetExceeded(); ++index) {
+      for (; next < std::min(index + kRunPrefetchDistance, runs.size()); ++next) {
+        if (may_improve_group(runs[next])) PrefetchRun(runs[next]);
       }
-      run_ = runs_[index];
-      if (!MayImproveGroup(run_)) continue;
-      run_.level == 0 ? SearchBuckets() : SearchNodes();
+      if (may_improve_group(runs[index])) visit(runs[index]);
     }
-    runs_.clear();
+    runs.clear();
   }
 
-  bool MayImproveGroup(const NodeRun& run) const {
-    return run.min_rank < GetBestRank(run.interval.group);
-  }
-
-  // Inlined, since GCC would otherwise drop the call as free of side effects.
+  // Inlined, since GCC would otherwise drop the calls as free of side effects.
   [[gnu::always_inline]] void PrefetchRun(const NodeRun& run) const {
-    if (!MayImproveGroup(run)) return;
-    if (run.level == 0) {
-      return PrefetchEntries(index_.GetBucketEntries(run.begin, run.end), kMaxUnorderedEntryCount);
-    }
     for (uint32_t node = run.begin; node < run.end; ++node) {
       PrefetchEntries(index_.GetNodeEntries(run.level, node), kMaxPrefetchedNodeEntryCount);
     }
   }
+  [[gnu::always_inline]] void PrefetchRun(const BucketRun& run) const {
+    const int shift = index_.bucket_shift();
+    PrefetchEntries(index_.GetBucketEntries(run.first >> shift, (run.last >> shift) + 1),
+                    kMaxUnorderedEntryCount);
+  }
 
-  void SearchBuckets() {
-    const auto entries = index_.GetBucketEntries(run_.begin, run_.end);
+  EntryFilter CreateFilter(const Range& interval) const {
+    return {.rank_and_offset_limit = GetBestRank(interval.group) << index_.bucket_shift(),
+            .first_position = interval.first,
+            .max_position_distance = interval.last - interval.first};
+  }
+
+  void SearchBuckets(const BucketRun& run) {
+    const int shift = index_.bucket_shift();
+    const uint32_t first_bucket = run.first >> shift;
+    const uint32_t last_bucket = run.last >> shift;
+    const auto entries = index_.GetBucketEntries(first_bucket, last_bucket + 1);
+    EntryFilter filter = CreateFilter(run.interval);
+    filter.offset_mask = (1U << shift) - 1;
     // One pass over small buckets saves a mispredicted branch for each.
-    if (entries.size() <= kMaxUnorderedEntryCount) return ScanEntries(entries);
-    for (uint32_t bucket = run_.begin; bucket < run_.end; ++bucket) {
-      ScanOrderedEntries(index_.GetBucketEntries(bucket, bucket + 1));
+    if (entries.size() <= kMaxUnorderedEntryCount) {
+      filter.first_bucket_end = index_.GetBucketEntries(first_bucket, first_bucket + 1).size();
+      filter.first_offset = run.first & filter.offset_mask;
+      filter.last_bucket_begin = index_.GetBucketEntries(first_bucket, last_bucket).size();
+      filter.last_offset = run.last & filter.offset_mask;
+      return AddCandidates(entries, filter, run.interval);
+    }
+    filter.first_bucket_end = kEntriesPerMask;
+    for (uint32_t bucket = first_bucket; bucket <= last_bucket; ++bucket) {
+      filter.first_offset = bucket == first_bucket ? run.first & filter.offset_mask : 0;
+      filter.last_offset = (bucket == last_bucket ? run.last : UINT32_MAX) & filter.offset_mask;
+      ScanOrderedEntries(index_.GetBucketEntries(bucket, bucket + 1), filter, run.interval);
     }
   }
 
-  void SearchNodes() {
-    const size_t lightest_count = RangeIndex::GetLightestCount(run_.level);
-    for (uint32_t node = run_.begin; node < run_.end; ++node) {
-      const auto entries = index_.GetNodeEntries(run_.level, node);
-      ScanOrderedEntries(entries.first(lightest_count));
+  void SearchNodes(const NodeRun& run) {
+    const Range& interval = run.interval;
+    const size_t lightest_count = RangeIndex::GetLightestCount(run.level);
+    for (uint32_t node = run.begin; node < run.end; ++node) {
+      const auto entries = index_.GetNodeEntries(run.level, node);
+      ScanOrderedEntries(entries.first(lightest_count), CreateFilter(interval), interval);
       // The node's other outgoing links are heavier than all of its lightest ones.
-      if (GetRank(entries[lightest_count - 1]) >= GetBestRank(run_.interval.group)) continue;
-      if (const auto min_rank = SearchRecords(entries.subspan(lightest_count))) {
-        AddRun({.interval = run_.interval, .min_rank = *min_rank},
-               run_.level - 1, kFanOut * node, kFanOut * (node + 1));
+      if (GetRank(entries[lightest_count - 1]) >= GetBestRank(interval.group)) continue;
+      const auto min_rank = SearchRecords(entries.subspan(lightest_count), interval);
+      if (!min_rank) continue;
+      if (run.level > 1) {
+        node_runs_.push_back(
+            {run.level - 1, kFanOut * node, kFanOut * (node + 1), interval, *min_rank});
+      } else {
+        const int shift = index_.bucket_shift() + RangeIndex::kFanOutBits;
+        AddBucketRun({node << shift, ((node + 1) << shift) - 1, interval, *min_rank});
       }
     }
   }
@@ -290,66 +324,100 @@ class TierSearch::Worker {
   // The first record that leaves the interval is the lightest remaining link of the node that does.
   // If that link is dead or stays within the group, or if the list ends before it, returns a lower
   // bound on the ranks that a descent can find.
-  std::optional<uint32_t> SearchRecords(std::span<const RangeIndex::Entry> records) {
-    const uint32_t best_rank = GetBestRank(run_.interval.group);
+  std::optional<uint32_t> SearchRecords(std::span<const RangeIndex::Entry> records,
+                                        const Range& interval) {
+    const uint32_t best_rank = GetBestRank(interval.group);
     for (const RangeIndex::Entry record : records) {
       cost_ns_ += kNsPerEntry;
       ++examined_count_;
       if (GetRank(record) >= best_rank) return std::nullopt;
-      if (run_.interval.ContainsPosition(record.other_position)) continue;
-      return TryAcceptEntry(record) ? std::nullopt : std::optional(GetRank(record));
+      if (interval.ContainsPosition(record.other_position)) continue;
+      return TryAcceptEntry(record, interval) ? std::nullopt : std::optional(GetRank(record));
     }
     return GetRank(records.back());
   }
 
   // `entries` are in rank order.
-  void ScanOrderedEntries(std::span<const RangeIndex::Entry> entries) {
-    while (!entries.empty() && GetRank(entries.front()) < GetBestRank(run_.interval.group)) {
-      const size_t count = std::min(entries.size(), kEntriesPerMask);
-      ScanEntries(entries.first(count));
-      entries = entries.subspan(count);
+  void ScanOrderedEntries(std::span<const RangeIndex::Entry> entries, const EntryFilter& filter,
+                          const Range& interval) {
+    while (!entries.empty() && GetRank(entries.front()) < GetBestRank(interval.group)) {
+      const auto part = entries.first(std::min(entries.size(), kEntriesPerMask));
+      VisitSelectedEntries(part, filter, [&](RangeIndex::Entry entry) {
+        if (GetRank(entry) < GetBestRank(interval.group)) TryAcceptEntry(entry, interval);
+      });
+      entries = entries.subspan(part.size());
     }
   }
 
-  // Offers the `entries` that leave the run's interval and are within its offsets.
-  void ScanEntries(std::span<const RangeIndex::Entry> entries) {
+  template <class Visit>
+  void VisitSelectedEntries(std::span<const RangeIndex::Entry> entries, const EntryFilter& filter,
+                            Visit visit) {
     cost_ns_ += kNsPerList + kNsPerEntry * entries.size();
     examined_count_ += entries.size();
-    const uint32_t offset_mask = (1U << index_.bucket_shift()) - 1;
-    const EntryFilter filter = {
-        .rank_and_offset_limit = GetBestRank(run_.interval.group) << index_.bucket_shift(),
-        .offset_mask = offset_mask,
-        .first_offset = run_.first_offset,
-        .max_offset_distance = (run_.last_offset - run_.first_offset) & offset_mask,
-        .first_position = run_.interval.first,
-        .max_position_distance = run_.interval.last - run_.interval.first};
     for (size_t begin = 0; begin < entries.size(); begin += kEntriesPerMask) {
-      const auto part = entries.subspan(begin, std::min(kEntriesPerMask, entries.size() - begin));
-      for (uint64_t bits = filter.SelectEntries(part); bits != 0; bits &= bits - 1) {
-        const RangeIndex::Entry entry = part[std::countr_zero(bits)];
-        if (GetRank(entry) < GetBestRank(run_.interval.group)) TryAcceptEntry(entry);
+      for (uint64_t bits = filter.SelectEntries(entries, begin); bits != 0; bits &= bits - 1) {
+        visit(entries[begin + std::countr_zero(bits)]);
       }
     }
   }
 
-  bool TryAcceptEntry(RangeIndex::Entry entry) {
+  // No descent depends on these entries, so their cache misses can overlap in OfferCandidates.
+  void AddCandidates(std::span<const RangeIndex::Entry> entries, const EntryFilter& filter,
+                     const Range& interval) {
+    VisitSelectedEntries(entries, filter, [&](RangeIndex::Entry entry) {
+      const uint32_t rank = GetRank(entry);
+      search_.tier_.is_live().PrefetchBit(rank);
+      candidates_[candidate_count_++] = {rank, entry.other_position, interval.group, interval.kind};
+    });
+    if (candidate_count_ >= kCandidatesPerBatch) OfferCandidates();
+  }
+
+  void OfferCandidates() {
+    size_t count = 0;
+    for (const Candidate candidate :
+         std::span(candidates_).first(std::exchange(candidate_count_, 0))) {
+      candidates_[count] = candidate;
+      count += search_.tier_.is_live().IsSet(candidate.rank) ? 1 : 0;
+    }
+    cost_ns_ += kNsPerCandidate * count;
+    search_.intervals_.fragments().GetValues(
+        count, [&](size_t index) { return candidates_[index].other_position; },
+        [&](size_t index, uint32_t fragment) {
+          const Candidate& candidate = candidates_[index];
+          if (candidate.rank < GetBestRank(candidate.group)) {
+            TryAcceptCandidate(candidate, groups_.roots[fragment]);
+          }
+        });
+  }
+
+  bool TryAcceptEntry(RangeIndex::Entry entry, const Range& interval) {
     cost_ns_ += kNsPerLookup;
-    const auto is_in_group = [&](uint32_t position) {
-      return search_.intervals_.FindGroup(position, groups_) == run_.interval.group;
-    };
     const uint32_t rank = GetRank(entry);
-    if (is_in_group(entry.other_position) != run_.interval.is_outside ||
-        !search_.tier_.is_live().IsSet(rank) || search_.excluded_ranks_.contains(rank)) {
+    return search_.tier_.is_live().IsSet(rank) &&
+           TryAcceptCandidate({rank, entry.other_position, interval.group, interval.kind},
+                              search_.intervals_.FindGroup(entry.other_position, groups_));
+  }
+
+  // The link must be live, and `other_group` has its other position.
+  bool TryAcceptCandidate(const Candidate& candidate, uint32_t other_group) {
+    const uint32_t rank = candidate.rank;
+    if ((other_group == candidate.group) != (candidate.kind == kOutside) ||
+        groups_.states[other_group] == RoundGroups::State::kIsolated ||
+        search_.excluded_ranks_.contains(rank) ||
+        (candidate.kind == kHasHoles && !HasSiteInGroup(rank, candidate.group))) {
       return false;
     }
-    // The entry's own site may be in a hole, or in an isolated group.
-    const Label label = (*search_.tier_.segment().labels)[rank];
-    if (is_in_group(label.position_a.value) == is_in_group(label.position_b.value)) return false;
-    const std::atomic_ref best_rank(best_ranks_[run_.interval.group]);
+    const std::atomic_ref best_rank(best_ranks_[candidate.group]);
     for (uint32_t old_rank = best_rank.load(std::memory_order_relaxed); rank < old_rank;) {
       if (best_rank.compare_exchange_weak(old_rank, rank, std::memory_order_relaxed)) break;
     }
     return true;
+  }
+
+  bool HasSiteInGroup(uint32_t rank, uint32_t group) const {
+    const auto [position_a, position_b] = (*search_.tier_.segment().labels)[rank];
+    return search_.intervals_.FindGroup(position_a.value, groups_) == group ||
+           search_.intervals_.FindGroup(position_b.value, groups_) == group;
   }
 
   const TierSearch& search_;
@@ -359,8 +427,10 @@ class TierSearch::Worker {
   SearchBudget& budget_;
   uint64_t cost_ns_ = 0;  // Not yet added to `budget_`.
   uint64_t examined_count_ = 0;
-  std::vector<NodeRun> runs_;
-  NodeRun run_ = {};  // The one being searched.
+  std::vector<NodeRun> node_runs_;
+  std::vector<BucketRun> bucket_runs_;
+  std::array<Candidate, kCandidatesPerBatch + kMaxUnorderedEntryCount> candidates_;
+  size_t candidate_count_ = 0;
 };
 
 TierSearch::TierSearch(const Tier& tier, GroupIntervals& intervals)
@@ -368,39 +438,49 @@ TierSearch::TierSearch(const Tier& tier, GroupIntervals& intervals)
 
 void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t> best_ranks,
                                    SearchBudget& budget) {
-  // A task has all ranges of one large group, or some ranges of small groups.
+  const std::span<const Range> ranges = intervals_.GetSearchedRanges(groups, budget);
+  std::vector<uint32_t> block_counts(groups.roots.size());  // By root: in its long ranges.
+  bool has_large_group = false;
+  for (const Range& range : ranges) {
+    const uint64_t block_count = range.GetLength() >> index().block_shift();
+    if (block_count == 0 || range.kind == kOutside) continue;
+    has_large_group |= (block_counts[range.group] += block_count) >= kMinBlocksPerLargeGroup;
+  }
   const auto is_large = [&](const Range& range) {
-    return !range.is_outside && groups.sizes[range.group] >> index().block_shift() >= kMinBlocksPerLargeGroup;
+    return block_counts[range.group] >= kMinBlocksPerLargeGroup && range.kind != kOutside;
   };
-  LargeVector<Range> ranges;
-  LargeVector<Range> large_ranges;
-  for (Range range : intervals_.GetSearchedRanges(groups, budget)) {
+  // Returns false if the tier has no link for `range`.
+  const auto clip_range = [&](Range& range) {
     range.last = std::min(range.last, index().GetLastPosition());
-    if (range.first > range.last || !HasLighterLink(best_ranks[range.group])) continue;
-    (is_large(range) ? large_ranges : ranges).push_back(range);
+    return range.first <= range.last &&
+           HasLighterLink(std::atomic_ref(best_ranks[range.group]).load(std::memory_order_relaxed));
+  };
+  UninitializedVector<Range> large_ranges;
+  for (Range range : has_large_group ? ranges : ranges.first(0)) {
+    if (is_large(range) && clip_range(range)) large_ranges.push_back(range);
   }
   if (!std::ranges::is_sorted(large_ranges, {}, &Range::group)) {
     RadixSort(large_ranges, [](const Range& range) { return range.group; });
   }
-  std::vector<std::span<const Range>> tasks;
+  std::vector<std::span<const Range>> large_groups;
   for (auto begin = large_ranges.begin(); begin != large_ranges.end();) {
     const auto end = std::ranges::upper_bound(large_ranges, begin->group, {}, &Range::group);
-    tasks.emplace_back(std::exchange(begin, end), end);
+    large_groups.emplace_back(std::exchange(begin, end), end);
   }
+  // A task has all ranges of one large group, or some ranges of small groups.
   const size_t task_size = ChooseRangeSize(ranges.size(), kRangesPerTask);
-  for (size_t begin = 0; begin < ranges.size(); begin += task_size) {
-    tasks.emplace_back(&ranges[begin], std::min(task_size, ranges.size() - begin));
-  }
+  const size_t task_count = large_groups.size() + (ranges.size() + task_size - 1) / task_size;
   const size_t work = ranges.size() + large_ranges.size() * (kRangesPerTask / kMixedPartsPerTask);
   const size_t thread_count =
       std::min(IndexRanges(work, kRangesPerTask).size(), GetComputeThreadCount());
-  RunInParallel(tasks.size(), thread_count, [&](size_t task) {
+  RunInParallel(task_count, thread_count, [&](size_t task) {
     Worker worker(*this, groups, best_ranks, budget);
-    if (is_large(tasks[task].front())) {
-      worker.SearchLargeGroup(tasks[task]);
-    } else {
-      worker.SearchIntervals(tasks[task]);
+    if (task < large_groups.size()) return worker.SearchLargeGroup(large_groups[task]);
+    const auto rest = ranges.subspan((task - large_groups.size()) * task_size);
+    for (Range range : rest.first(std::min(task_size, rest.size()))) {
+      if (!is_large(range) && clip_range(range)) worker.SearchRange(range.first, range.last, range);
     }
+    worker.FinishRuns();
   });
 }
 
