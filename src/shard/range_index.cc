@@ -17,11 +17,17 @@ constexpr int kMaxBucketBitsPerBlock = 16;
 constexpr size_t kSampledKeyCount = 256;
 constexpr size_t kLinksPerTask = 1 << 15;
 
-struct ListState {
-  uint32_t size = 0;
-  // The bounds of the node's first position and of the other positions of its records.
-  uint32_t min_position = 0;
-  uint32_t max_position = 0;
+// The other positions for which a node's list takes no further entry.
+struct ClosedRange {
+  bool ContainsPosition(uint32_t position) const { return position - first <= max_distance; }
+  void AddPosition(uint32_t position) {
+    const uint32_t last = std::max(first + max_distance, position);
+    first = std::min(first, position);
+    max_distance = last - first;
+  }
+
+  uint32_t first;
+  uint32_t max_distance;
 };
 
 // Calls `visit(rank, position, other position)` for both sites of the live links in [begin, end).
@@ -157,39 +163,39 @@ void RangeIndex::IndexBlock(uint32_t block, uint32_t offset, std::span<const uin
 
 void RangeIndex::FillNodeLists(uint32_t block, std::span<const Entry> entries,
                                std::span<const uint16_t> buckets) {
-  // The indexes of the entries that leave their node. An entry that leaves a node leaves its child.
-  std::vector<uint32_t> outgoing(entries.size());
-  std::iota(outgoing.begin(), outgoing.end(), 0);
   for (int level = 1; level <= GetTopLevel(); ++level) {
     const int bucket_bits = kFanOutBits * level;
     const int node_shift = bucket_shift_ + bucket_bits;
     const uint32_t node_count = 1U << (block_shift_ - node_shift);
     const uint32_t first_node = block * node_count;
-    size_t outgoing_count = 0;
-    for (const uint32_t index : outgoing) {
-      outgoing[outgoing_count] = index;
-      outgoing_count += first_node + (buckets[index] >> bucket_bits) !=
-                        entries[index].other_position >> node_shift;
-    }
-    outgoing.resize(outgoing_count);
-
     const size_t capacity = GetCapacity(level);
     Entry* const lists = &node_entries_[level - 1][first_node * capacity];
     std::fill_n(lists, node_count * capacity, Entry{UINT32_MAX, 0});
     const size_t lightest_count = GetLightestCount(level);
-    std::vector<ListState> states(node_count);
+    std::vector<uint32_t> sizes(node_count);
+    std::vector<ClosedRange> closed_ranges(node_count);
     for (uint32_t node = 0; node < node_count; ++node) {
-      states[node].min_position = states[node].max_position = (first_node + node) << node_shift;
+      closed_ranges[node] = {(first_node + node) << node_shift, (1U << node_shift) - 1};
     }
-    for (const uint32_t index : outgoing) {
-      const size_t node = buckets[index] >> bucket_bits;
-      auto& [size, min_position, max_position] = states[node];
-      const uint32_t position = entries[index].other_position;
-      if (position - min_position <= max_position - min_position || size == capacity) continue;
-      lists[node * capacity + size++] = entries[index];
-      if (size <= lightest_count) continue;
-      min_position = std::min(min_position, position);
-      max_position = std::max(max_position, position);
+    // The ranges only grow, so a batch can be filtered without a branch before it changes them.
+    constexpr size_t kBatchSize = 256;
+    std::array<uint32_t, kBatchSize> indexes;
+    for (size_t begin = 0; begin < entries.size(); begin += kBatchSize) {
+      size_t count = 0;
+      for (size_t index = begin; index < std::min(begin + kBatchSize, entries.size()); ++index) {
+        indexes[count] = index;
+        const ClosedRange range = closed_ranges[buckets[index] >> bucket_bits];
+        count += range.ContainsPosition(entries[index].other_position) ? 0 : 1;
+      }
+      for (const uint32_t index : std::span(indexes).first(count)) {
+        const size_t node = buckets[index] >> bucket_bits;
+        ClosedRange& range = closed_ranges[node];
+        if (range.ContainsPosition(entries[index].other_position)) continue;
+        const uint32_t size = ++sizes[node];
+        lists[node * capacity + size - 1] = entries[index];
+        if (size > lightest_count) range.AddPosition(entries[index].other_position);
+        if (size == capacity) range = {0, UINT32_MAX};
+      }
     }
   }
 }
