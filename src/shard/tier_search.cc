@@ -13,7 +13,7 @@ using enum GroupRange::Kind;
 constexpr uint64_t kNsPerEntry = 1;
 constexpr uint64_t kNsPerList = 25;
 constexpr uint64_t kNsPerLookup = 20;
-constexpr uint64_t kNsPerCandidate = 8;
+constexpr uint64_t kNsPerCandidate = 12;
 
 // A group that covers fewer blocks does not gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
@@ -373,13 +373,13 @@ class TierSearch::Worker {
   }
 
   void OfferCandidates() {
+    cost_ns_ += kNsPerCandidate * candidate_count_;
     size_t count = 0;
     for (const Candidate candidate :
          std::span(candidates_).first(std::exchange(candidate_count_, 0))) {
       candidates_[count] = candidate;
       count += search_.tier_.is_live().IsSet(candidate.rank) ? 1 : 0;
     }
-    cost_ns_ += kNsPerCandidate * count;
     search_.intervals_.fragments().GetValues(
         count, [&](size_t index) { return candidates_[index].other_position; },
         [&](size_t index, uint32_t fragment) {

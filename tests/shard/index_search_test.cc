@@ -105,6 +105,24 @@ TEST_P(IndexSearchTest, MatchesTheScanWhereMostGroupsAreIsolated) {
   }
 }
 
+TEST_P(IndexSearchTest, MatchesTheScanWhereLongIntervalsHaveHoles) {
+  PushTier(40'000, 0);
+  PushTier(300, 0);
+  for (int trial = 0; trial < 200 && !HasFailure(); ++trial) {
+    const uint32_t fragment_count = 2 + random() % 30;
+    std::vector<StepFunction::Step> steps;
+    uint32_t fragment = 0;
+    for (uint32_t start = 0; start < kTourLength; start += 1 + model.DrawSize(100)) {
+      steps.push_back({start, fragment});
+      start += 1 + model.DrawSize(3000);
+      steps.push_back({start, static_cast<uint32_t>(random() % fragment_count)});
+      if (random() % 8 == 0) fragment = random() % fragment_count;
+    }
+    CompareWithScan({StepFunction(steps), fragment_count, 2 * kTourLength},
+                    SearchBudget::kUnlimitedNs);
+  }
+}
+
 TEST_P(IndexSearchTest, KeyPrefixReducesTheMappedSteps) {
   PushTier(40'000, 0);
   for (const size_t piece_count : {5000, 2000, 20}) PushTier(2000, piece_count);
@@ -184,6 +202,35 @@ TEST(BlockMatrixTest, FindsALinkIntoTheRestOfAPartlyCoveredBlock) {
         SearchIndex(tiers, NetChanges(tiers, {}), cut, SearchBudget::kUnlimitedNs).certificate,
         (std::vector<CrossingLink>{{links[0], 1, 0}}));
   }
+}
+
+// All links across the holes are lighter than the only one that leaves the fragment.
+TEST(GroupIntervalsTest, HolesAddFewExaminedLinks) {
+  std::mt19937_64 random(1);
+  std::vector<Link> links(100'000);
+  std::vector<SegmentEntry> entries;
+  for (uint32_t id = 0; id < links.size(); ++id) {
+    links[id] = {LinkId(id), SiteId(0), SiteId(1), Cost::FromKey(id)};
+    const uint32_t position = 10'000 + 2 * (random() % 9700);
+    const uint32_t other_position = id + 1 == links.size() ? 0 : position + 2 * (random() % 300);
+    entries.push_back({&links[id], {TourPosition(position), TourPosition(other_position)}});
+  }
+  std::array tiers = {Tier(GetIdentitySplice(), SortIntoSegment(entries))};
+  tiers[0].BuildRangeIndex();
+  const auto count_examined_links = [&](uint32_t hole_count) {
+    std::vector<StepFunction::Step> steps = {{0, 0}, {10'000, 1}};
+    for (uint32_t index = 1; index <= hole_count; ++index) {
+      steps.insert(steps.end(), {{10'001 + 500 * index, 0}, {10'002 + 500 * index, 1}});
+    }
+    steps.push_back({30'000, 0});
+    const CutSearchResult result =
+        SearchIndex(tiers, NetChanges(tiers, {}), {StepFunction(steps), 2, kTourLength},
+                    SearchBudget::kUnlimitedNs);
+    EXPECT_EQ(result.certificate, (std::vector<CrossingLink>{{links.back(), 1, 0}}));
+    return result.examined_count;
+  };
+  constexpr uint32_t kHoleCount = 39;
+  EXPECT_LT(count_examined_links(kHoleCount), count_examined_links(0) + 100 * kHoleCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, IndexSearchTest,

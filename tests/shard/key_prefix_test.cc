@@ -21,7 +21,6 @@ class KeyPrefixTest : public testing::Test {
   // Each epoch is small enough for lazy relabelling.
   void CommitSplices(size_t epoch_count) {
     for (size_t epoch = 0; epoch < epoch_count; ++epoch) {
-      store.Search({}, Fragments());
       model.ApplyRandomSplice(1000, store);
     }
   }
@@ -76,6 +75,25 @@ TEST_F(KeyPrefixTest, IsCorrectAfterTheTierOfAnEarlierOneWasRelabelled) {
   ASSERT_TRUE(BuildKeyPrefix());
   ASSERT_EQ(store.tiers()[prefix_tier_index].segment().table, prefix_tier_table);
   CompareWithFullScan();
+}
+
+TEST_F(KeyPrefixTest, IsDroppedUntilARebuildIfItUnitesNoFragments) {
+  // The lightest tenth of the links are self-loops.
+  std::vector<Update> puts = model.MakeUpdates(kLinkCount, 100);
+  for (Update& put : std::span(puts).first(kLinkCount / 10)) {
+    put.link.site_b = put.link.site_a;
+    put.link.cost = Cost::FromKey(INT32_MIN);
+  }
+  model.ApplyUpdates(puts, store);
+  FinishCompactions();
+  ASSERT_TRUE(BuildKeyPrefix());
+  CompareWithFullScan();
+  EXPECT_EQ(store.tiers().back().key_prefix(), nullptr);
+  EXPECT_FALSE(BuildKeyPrefix());
+
+  model.ApplyUpdates(model.MakeUpdates(kLinkCount / 4, 100), store);
+  FinishCompactions();
+  EXPECT_TRUE(BuildKeyPrefix());
 }
 
 }  // namespace

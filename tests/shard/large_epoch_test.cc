@@ -142,20 +142,14 @@ TEST_F(LargeEpochTest, RebuildIndexesItsResult) {
   EXPECT_FALSE(store.StartCompaction());
 }
 
-TEST_F(LargeEpochTest, StandbyDropsItsIndexAndBuildsItAfterATakeover) {
+TEST_F(LargeEpochTest, StandbyKeepsItsIndexAcrossRelabellings) {
   model.ApplyUpdates(model.MakeUpdates(20'000, 100), store);
-  const auto commit_epoch = [&] {
+  for (int epoch = 0; epoch < 200; ++epoch) {
     model.ApplyRandomSplice(40, store);
     FinishCompactions();
-  };
-  for (int epoch = 0; epoch < 200; ++epoch) commit_epoch();
-  EXPECT_FALSE(SearchesWithIndex());
-  CompareSearch(30);
-  // Occasional hedged searches keep the index across relabellings.
-  for (int hedge = 0; hedge < 10; ++hedge) {
-    for (int epoch = 0; epoch < 20; ++epoch) commit_epoch();
-    EXPECT_TRUE(SearchesWithIndex());
   }
+  ASSERT_LE(kMinLinksPerPiece * CountPendingPieces(store.tiers()), store.GetLinkCount());
+  EXPECT_TRUE(SearchesWithIndex());
   CompareSearch(30);
 }
 
