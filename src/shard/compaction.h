@@ -26,7 +26,8 @@ class Compaction {
   // Makes a BuildResult that is queued or running omit the remaining indexes, which take most of
   // its time.
   void CancelIndexing() { is_indexed_ = false; }
-  // Takes a share of the interval between two jobs. The sum decides the threads of BuildResult's next loops.
+  // Takes a share of the interval between two jobs. The sum decides the threads of BuildResult's
+  // next loops.
   void AddBacklog(double backlog) { thread_limit_ = ChooseJobThreadCount(backlog_ += backlog); }
   void BuildResult();
   // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it

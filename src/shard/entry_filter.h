@@ -24,9 +24,8 @@ struct EntryFilter {
       const simd::Vector other_positions = __builtin_shufflevector(low, high, 1, 3, 5, 7);
       const simd::Vector offsets = ranks_and_offsets & offset_mask;
       // The highest bit of a difference is set if it is negative.
-      const simd::Vector is_outside =
-          ((indexes - first_bucket_end) & (offsets - first_offset)) |
-          (~(indexes - last_bucket_begin) & (last_offset - offsets));
+      const simd::Vector is_outside = ((indexes - first_bucket_end) & (offsets - first_offset)) |
+                                      (~(indexes - last_bucket_begin) & (last_offset - offsets));
       const auto is_leaving = (ranks_and_offsets < rank_and_offset_limit) &
                               (other_positions - first_position > max_position_distance);
       bits |= simd::GetSignBits(reinterpret_cast<simd::Vector>(is_leaving) & ~is_outside) << index;

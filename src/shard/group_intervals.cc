@@ -58,7 +58,7 @@ void GroupIntervals::RegroupIntervals(const RoundGroups& groups) {
 
 // Of the intervals [begin, end).
 UninitializedVector<GroupRange> GroupIntervals::ListRanges(const RoundGroups& groups, size_t begin,
-                                                   size_t end) const {
+                                                           size_t end) const {
   // Listing the searched intervals first avoids a mispredicted branch for each interval.
   UninitializedVector<uint32_t> indexes(end - begin);
   size_t count = 0;
@@ -94,9 +94,9 @@ std::span<const GroupRange> GroupIntervals::GetSearchedRanges(const RoundGroups&
   }
   budget.AddCost(kNsPerInterval * intervals_.size());
   RegroupIntervals(groups);
-  searched_ranges_ = ConcatenateRanges(
-      intervals_.size(), kIntervalsPerTask,
-      [&](size_t begin, size_t end) { return ListRanges(groups, begin, end); });
+  searched_ranges_ =
+      ConcatenateRanges(intervals_.size(), kIntervalsPerTask,
+                        [&](size_t begin, size_t end) { return ListRanges(groups, begin, end); });
   return searched_ranges_;
 }
 

@@ -55,7 +55,8 @@ class GroupIntervals {
 
  private:
   void RegroupIntervals(const RoundGroups& groups);
-  UninitializedVector<GroupRange> ListRanges(const RoundGroups& groups, size_t begin, size_t end) const;
+  UninitializedVector<GroupRange> ListRanges(const RoundGroups& groups, size_t begin,
+                                             size_t end) const;
 
   const StepFunction& fragments_;
   // Position -> root. An interval of an isolated group counts as part of the previous one.
