@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <future>
 #include <latch>
 #include <stdexcept>
 #include <thread>
@@ -65,6 +66,32 @@ TEST(ParallelForTest, TasksFollowTheSharedThreadLimitOfTheCaller) {
   });
   GetSharedThreadLimit() = nullptr;
   SetComputeThreadCount(1);
+}
+
+// The result is `task_count` at the end of the job.
+std::future<size_t> StartJob(const std::atomic<bool>& yields, std::atomic<size_t>& task_count) {
+  return std::async(std::launch::async, [&] {
+    GetSharedYieldFlag() = &yields;
+    const ForegroundSection own_section;
+    RunInParallel(100, 4, [&](size_t) { ++task_count; });
+    return task_count.load();
+  });
+}
+
+TEST(ParallelForTest, OnlyYieldingJobWaitsForForegroundSection) {
+  const std::atomic<bool> yields = true;
+  const std::atomic<bool> does_not_yield = false;
+  std::atomic<size_t> yielding_task_count = 0;
+  std::atomic<size_t> other_task_count = 0;
+  std::future<size_t> yielding_job;
+  {
+    const ForegroundSection section;
+    yielding_job = StartJob(yields, yielding_task_count);
+    EXPECT_EQ(StartJob(does_not_yield, other_task_count).get(), 100);
+    EXPECT_EQ(yielding_job.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+    EXPECT_EQ(yielding_task_count, 0);
+  }
+  EXPECT_EQ(yielding_job.get(), 100);
 }
 
 TEST(ParallelForTest, RethrowsAfterStartedTasksHaveEnded) {
