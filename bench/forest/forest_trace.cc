@@ -79,7 +79,8 @@ class Recorder {
       epoch.certificate.push_back(crossing.link);
     }
     epoch.changed_links = std::move(result.changed_links);
-    Candidates candidates = {.crossing = store_.LabelCertificate(result.certificate)};
+    Candidates candidates;
+    AppendCopies(store_.LabelCertificate(result.certificate), candidates.crossing);
     ClassifyLinks(*view, cuts, epoch.changed_links, candidates);
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     store_.ApplySplice(

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/labelled_link.h"
+#include "graph/large_vector.h"
 
 namespace spantree {
 
@@ -13,10 +14,10 @@ namespace spantree {
 struct Delta {
   uint64_t base_tour_hash = 0;
   bool has_cuts = false;  // If false, no path maximum rises.
-  std::vector<LinkId> removed_links;
+  UninitializedVector<LinkId> removed_links;
   // Real and virtual, labelled in the base tour. new_sites[i] is at the tour's length plus i.
-  std::vector<LabelledLink> added_links;
-  std::vector<LinkKey> repriced_links;
+  UninitializedVector<LabelledLink> added_links;
+  UninitializedVector<LinkKey> repriced_links;
   std::vector<SiteId> removed_virtual_links;
   std::vector<SiteId> new_sites;
   std::vector<SiteId> reclaimed_sites;

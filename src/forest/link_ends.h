@@ -21,7 +21,7 @@ std::vector<TourPosition> FindEndPositions(const LayeredTree& tree, std::span<co
 
 std::vector<TourPosition> ListEndPositions(std::span<const LabelledLink> links);
 // Labels `links` as a slot does.
-std::vector<LabelledLink> LabelLinks(const LayeredTree& tree, std::span<const Link> links);
+UninitializedVector<LabelledLink> LabelLinks(const LayeredTree& tree, std::span<const Link> links);
 
 LinkEnds ResolveLinkEnds(const LayeredTree& tree, uint32_t tour_length,
                          std::span<const Link> links);

@@ -96,33 +96,28 @@ void TransferColumns(const auto& list) {
 }  // namespace
 
 template <class Element>
-void WriteList(const std::vector<Element>& elements, ColumnWriter& writer) {
-  writer.WriteValue(elements.size());
+void WriteElements(std::span<const Element> elements, ColumnWriter& writer) {
   writer.WriteChunks(elements.size(), [&](size_t begin, size_t end, ColumnWriter& chunk) {
-    TransferColumns<Element>(
-        ListWriter<Element>{std::span(elements).subspan(begin, end - begin), chunk});
+    TransferColumns<Element>(ListWriter<Element>{elements.subspan(begin, end - begin), chunk});
   });
 }
 
 template <class Element>
-std::vector<Element> ReadList(ColumnReader& reader) {
-  std::vector<Element> elements(reader.ReadCount());
+void ReadElements(ColumnReader& reader, std::span<Element> elements) {
   reader.ReadChunks(elements.size(), [&](size_t begin, size_t end, ColumnReader& chunk) {
-    TransferColumns<Element>(
-        ListReader<Element>{std::span(elements).subspan(begin, end - begin), chunk});
+    TransferColumns<Element>(ListReader<Element>{elements.subspan(begin, end - begin), chunk});
   });
-  return elements;
 }
 
-template void WriteList(const std::vector<LinkId>&, ColumnWriter&);
-template void WriteList(const std::vector<SiteId>&, ColumnWriter&);
-template void WriteList(const std::vector<LinkKey>&, ColumnWriter&);
-template void WriteList(const std::vector<Link>&, ColumnWriter&);
-template void WriteList(const std::vector<LabelledLink>&, ColumnWriter&);
-template std::vector<LinkId> ReadList(ColumnReader&);
-template std::vector<SiteId> ReadList(ColumnReader&);
-template std::vector<LinkKey> ReadList(ColumnReader&);
-template std::vector<Link> ReadList(ColumnReader&);
-template std::vector<LabelledLink> ReadList(ColumnReader&);
+template void WriteElements(std::span<const LinkId>, ColumnWriter&);
+template void WriteElements(std::span<const SiteId>, ColumnWriter&);
+template void WriteElements(std::span<const LinkKey>, ColumnWriter&);
+template void WriteElements(std::span<const Link>, ColumnWriter&);
+template void WriteElements(std::span<const LabelledLink>, ColumnWriter&);
+template void ReadElements(ColumnReader&, std::span<LinkId>);
+template void ReadElements(ColumnReader&, std::span<SiteId>);
+template void ReadElements(ColumnReader&, std::span<LinkKey>);
+template void ReadElements(ColumnReader&, std::span<Link>);
+template void ReadElements(ColumnReader&, std::span<LabelledLink>);
 
 }  // namespace spantree

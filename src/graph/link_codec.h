@@ -9,26 +9,53 @@
 
 namespace spantree {
 
-// Element is LinkId, SiteId, LinkKey, Link or LabelledLink.
+// Element is LinkId, SiteId, LinkKey, Link or LabelledLink. The count is not stored.
 template <class Element>
-void WriteList(const std::vector<Element>& elements, ColumnWriter& writer);
+void WriteElements(std::span<const Element> elements, ColumnWriter& writer);
 template <class Element>
-std::vector<Element> ReadList(ColumnReader& reader);
+void ReadElements(ColumnReader& reader, std::span<Element> elements);
+
+template <class Element, class Allocator>
+void WriteList(const std::vector<Element, Allocator>& elements, ColumnWriter& writer) {
+  writer.WriteValue(elements.size());
+  WriteElements<Element>(elements, writer);
+}
+
+template <class Vector>
+void AppendList(ColumnReader& reader, Vector& output) {
+  const size_t count = reader.ReadCount();
+  output.resize(output.size() + count);
+  ReadElements(reader, std::span(output).last(count));
+}
+
+template <class Element>
+std::vector<Element> ReadList(ColumnReader& reader) {
+  std::vector<Element> elements;
+  AppendList(reader, elements);
+  return elements;
+}
 
 // An empty list is an empty string.
-template <class Element>
-std::string EncodeList(const std::vector<Element>& elements) {
+template <class Element, class Allocator = std::allocator<Element>>
+std::string EncodeList(const std::vector<Element, Allocator>& elements) {
   if (elements.empty()) return {};
   ColumnWriter writer;
   WriteList(elements, writer);
   return std::move(writer).TakeBytes();
 }
 
+template <class Vector>
+void AppendDecodedList(std::string_view encoded, Vector& output) {
+  if (encoded.empty()) return;
+  ColumnReader reader(encoded);
+  AppendList(reader, output);
+}
+
 template <class Element>
 std::vector<Element> DecodeList(std::string_view encoded) {
-  if (encoded.empty()) return {};
-  ColumnReader reader(encoded);
-  return ReadList<Element>(reader);
+  std::vector<Element> elements;
+  AppendDecodedList(encoded, elements);
+  return elements;
 }
 
 }  // namespace spantree

@@ -8,8 +8,8 @@ namespace spantree {
 namespace {
 
 // Position f is in fragment f.
-std::vector<LabelledLink> LabelByFragment(std::span<const CrossingLink> links) {
-  std::vector<LabelledLink> labelled_links;
+UninitializedVector<LabelledLink> LabelByFragment(std::span<const CrossingLink> links) {
+  UninitializedVector<LabelledLink> labelled_links;
   for (const auto& [link, fragment_a, fragment_b] : links) {
     labelled_links.push_back({GetKey(link), {TourPosition(fragment_a), TourPosition(fragment_b)}});
   }
@@ -37,12 +37,13 @@ TEST(CertificateMergeTest, EqualsKruskalOnTheUnion) {
                   static_cast<uint32_t>(random() % fragment_count)};
     }
     const Fragments fragments = MakeFragments(fragment_count);
-    std::vector<LabelledLink> merged;
+    UninitializedVector<LabelledLink> merged;
     std::vector<CrossingLink> expected;
     for (size_t certificate_count = random() % 14; certificate_count > 0; --certificate_count) {
       const size_t first = expected.size();
       std::ranges::sample(pool, std::back_inserter(expected), random() % 30, random);
-      std::vector<LabelledLink> certificate = LabelByFragment(std::span(expected).subspan(first));
+      UninitializedVector<LabelledLink> certificate =
+          LabelByFragment(std::span(expected).subspan(first));
       KeepSpanningForest(certificate, fragments);
       merged.insert(merged.end(), certificate.begin(), certificate.end());
     }

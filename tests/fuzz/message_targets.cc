@@ -102,7 +102,7 @@ std::string GenerateDelta(Random& random) {
   const std::vector<LabelledLink> links = GenerateLabelledLinks(random);
   return EncodeDelta({.base_tour_hash = random(),
                       .removed_links = {LinkId(random()), LinkId(1)},
-                      .added_links = links,
+                      .added_links = {links.begin(), links.end()},
                       .repriced_links = {links[0].key},
                       .new_sites = {SiteId(random())}});
 }

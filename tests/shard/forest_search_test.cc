@@ -68,7 +68,8 @@ class ForestSearchTest : public testing::TestWithParam<std::tuple<GraphShape, ui
           return fork->Search(updates, cuts.fragments).certificate;
         });
     Candidates candidates;
-    candidates.crossing = replicas[primary_index].store().LabelCertificate(result.certificate);
+    AppendCopies(replicas[primary_index].store().LabelCertificate(result.certificate),
+                 candidates.crossing);
     ClassifyLinks(*view, cuts, result.changed_links, candidates);
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     CommitEpoch(updates, forest.ApplyDelta(delta, view->GetVersion() + updates.size()).splice);

@@ -130,7 +130,7 @@ class GraphLifecycleTest : public testing::TestWithParam<uint64_t> {
     if (HasFailure()) return;
 
     Candidates candidates;
-    candidates.crossing = primary.LabelCertificate(result.certificate);
+    AppendCopies(primary.LabelCertificate(result.certificate), candidates.crossing);
     ClassifyLinks(*view, cuts, result.changed_links, candidates);
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     CommitEpoch(updates, forest.ApplyDelta(delta, view->GetVersion() + updates.size()).splice);

@@ -8,12 +8,6 @@ namespace {
 
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
 
-template <class Element>
-void AppendDecodedList(std::string_view encoded, std::vector<Element>& output) {
-  const std::vector<Element> elements = DecodeList<Element>(encoded);
-  output.insert(output.end(), elements.begin(), elements.end());
-}
-
 void AppendCandidates(const wire::CellResult& result, Candidates& candidates) {
   AppendDecodedList(result.crossing_links(), candidates.crossing);
   AppendDecodedList(result.light_links(), candidates.light);

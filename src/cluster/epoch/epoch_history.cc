@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/codec/tour_codec.h"
+#include "forest/parallel_tasks.h"
 #include "io/struct_codec.h"
 
 namespace spantree {
@@ -18,14 +19,23 @@ bool IsVersionGap(const UpdateRecord& record) { return record.encoded_updates.em
 
 }  // namespace
 
-std::vector<Update> UpdateRange::DecodeRecords() const {
-  std::vector<Update> updates;
-  uint64_t update_count = 0;
+UninitializedVector<Update> UpdateRange::DecodeRecords() const {
+  std::vector<size_t> offsets = {0};
   for (const auto& record : records) {
-    if (!IsVersionGap(*record)) update_count += record->version - record->from_version;
+    offsets.push_back(offsets.back() +
+                      (IsVersionGap(*record) ? 0 : record->version - record->from_version));
   }
-  updates.reserve(update_count);
-  for (const auto& record : records) AppendDecodedUpdates(record->encoded_updates, updates);
+  UninitializedVector<Update> updates(offsets.back());
+  const StageThreadLimit limit(updates.size());
+  RunInParallel(records.size(), [&](size_t index) {
+    std::vector<Update> decoded;
+    decoded.reserve(offsets[index + 1] - offsets[index]);
+    AppendDecodedUpdates(records[index]->encoded_updates, decoded);
+    SPANTREE_CHECK(decoded.size() == offsets[index + 1] - offsets[index],
+                   "update_count={} from_version={} version={}", decoded.size(),
+                   records[index]->from_version, records[index]->version);
+    std::ranges::copy(decoded, updates.data() + offsets[index]);
+  });
   return updates;
 }
 

@@ -20,7 +20,7 @@ namespace spantree {
 
 // Consecutive updates. It shares their records with the history, so an executor can read it.
 struct UpdateRange {
-  std::vector<Update> DecodeRecords() const;
+  UninitializedVector<Update> DecodeRecords() const;
 
   std::vector<std::shared_ptr<const UpdateRecord>> records;
 };

@@ -1,16 +1,12 @@
 #include "cluster/epoch/result_forwarder.h"
 
 #include "graph/link_codec.h"
+#include "graph/parallel_algorithms.h"
 
 namespace spantree {
 namespace {
 
 constexpr Duration kMinForwardingDelay = std::chrono::microseconds(500);
-
-template <class Element>
-void AppendElements(const std::vector<Element>& elements, std::vector<Element>& output) {
-  output.insert(output.end(), elements.begin(), elements.end());
-}
 
 }  // namespace
 
@@ -75,11 +71,12 @@ void ResultForwarder::ClassifyResult(wire::SlotResult result,
   auto classify_links = [attempt = attempt_, result = std::move(result),
                          candidates = std::move(candidates)] {
     if (result.part() != wire::SlotResult::CERTIFICATE) {
-      ClassifyLinks(*attempt->base, attempt->cuts, DecodeList<Link>(result.changed_links()),
-                    *candidates);
+      UninitializedVector<Link> changed_links;
+      AppendDecodedList(result.changed_links(), changed_links);
+      ClassifyLinks(*attempt->base, attempt->cuts, changed_links, *candidates);
     }
     if (result.part() != wire::SlotResult::CHANGED_LINKS) {
-      AppendElements(DecodeList<LabelledLink>(result.certificate()), candidates->crossing);
+      AppendDecodedList(result.certificate(), candidates->crossing);
     }
   };
   context_.actions.emplace_back(
@@ -113,7 +110,7 @@ void ResultForwarder::ForwardResults(NodeId coordinator, size_t first_index) {
 }
 
 wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
-                                               std::span<const CoveredSlot> slots) {
+                                               const std::vector<CoveredSlot>& slots) {
   wire::CellResult result;
   *result.mutable_attempt() = attempt.id;
   Candidates merged;
@@ -121,10 +118,14 @@ wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
     wire::CellResult::Slot& covered = *result.add_slots();
     covered.set_slot(slot.value);
     covered.set_is_from_secondary(is_from_secondary);
-    AppendElements(candidates->crossing, merged.crossing);
-    AppendElements(candidates->light, merged.light);
-    AppendElements(candidates->unlabelled_light, merged.unlabelled_light);
   }
+  const auto merge_lists = [&](auto Candidates::* list) {
+    AppendParts(slots, merged.*list,
+                [=](const CoveredSlot& slot) -> const auto& { return *slot.candidates.*list; });
+  };
+  merge_lists(&Candidates::crossing);
+  merge_lists(&Candidates::light);
+  merge_lists(&Candidates::unlabelled_light);
   // Sparsification: the merged certificate has at most one link per cut.
   KeepSpanningForest(merged.crossing, attempt.cuts.fragments);
   result.set_crossing_links(EncodeList(merged.crossing));

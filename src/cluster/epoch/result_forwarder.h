@@ -46,7 +46,8 @@ class ResultForwarder {
     std::shared_ptr<Candidates> candidates;  // Only the executor reads or writes them.
   };
 
-  static wire::CellResult MergeResults(const Attempt& attempt, std::span<const CoveredSlot> slots);
+  static wire::CellResult MergeResults(const Attempt& attempt,
+                                       const std::vector<CoveredSlot>& slots);
   void ClassifyResult(wire::SlotResult result, std::shared_ptr<Candidates> candidates);
   void ForwardResults(NodeId coordinator, size_t first_index);
 

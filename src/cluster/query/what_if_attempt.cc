@@ -11,7 +11,7 @@ namespace spantree {
 namespace {
 
 struct WhatIfOutput {
-  std::vector<LabelledLink> certificate;
+  UninitializedVector<LabelledLink> certificate;
   std::vector<Link> changed_links;
   std::vector<LinkId> absent_ids;  // Deleted or repriced, but absent at the base version.
 };
@@ -22,12 +22,6 @@ std::string EncodeOutput(const WhatIfOutput& output) {
   WriteList(output.changed_links, writer);
   WriteList(output.absent_ids, writer);
   return std::move(writer).TakeBytes();
-}
-
-template <class Element>
-void AppendList(ColumnReader& reader, std::vector<Element>& elements) {
-  const std::vector<Element> list = ReadList<Element>(reader);
-  elements.insert(elements.end(), list.begin(), list.end());
 }
 
 void AppendDecodedOutput(std::string_view encoded, WhatIfOutput& output) {
@@ -84,8 +78,10 @@ void SortEachKindById(TreeChange& change) {
 std::string SearchWhatIfSlot(LinkStore& store, const Fragments& fragments,
                              std::span<const Update> updates) {
   SearchResult result = store.Search(updates, fragments);
-  return EncodeOutput({store.LabelCertificate(result.certificate), std::move(result.changed_links),
-                       FindAbsentIds(store, updates)});
+  WhatIfOutput output = {.changed_links = std::move(result.changed_links),
+                         .absent_ids = FindAbsentIds(store, updates)};
+  AppendCopies(store.LabelCertificate(result.certificate), output.certificate);
+  return EncodeOutput(output);
 }
 
 std::string MergeWhatIfOutputs(const Fragments& fragments, std::span<const std::string> outputs) {
