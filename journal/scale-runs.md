@@ -153,3 +153,12 @@ half as fast therefore multiplies the lag, and three forest nodes are all cells,
 In the third run the host withheld little. Its slowest epochs are runs of three to five in which the search takes 40 to 60 ms instead of 10, and single transfers of
 60 to 110 ms. Neither was traced. The restarts of that run each followed an overload, and the forest's replay took 8 to 30 s.
 [overlapped-epochs.md](overlapped-epochs.md) has its drains.
+
+## The national graph, 64 nodes and 1,000 nodes
+
+**The questions.** None of these fits on one machine.
+
+- 115M sites and 1.17B links in three replicas need about 400 GB. Do they import into 32 nodes in three zones, what is the lag at three times the planner's load,
+  how long does the repricing of a tenth take, and does a forest replica stay within 32 GiB meanwhile?
+- Does the range index also lower the lag of the full graph on 64 nodes, where it has many small slots, and what limits the rate there?
+- One machine holds about 200 processes. Do 1,000 nodes still found a cluster, and what is the lag when ten die?
