@@ -92,6 +92,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
 - [failure-monitor](failure-monitor.md): One failure monitor, relays around partial partitions, and one balancer
 - [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
+- [control-structure](control-structure.md): The controller without I/O, a narrower `Member`, and why old files have no single migration
 - [competing-histories](competing-histories.md): Competing histories
 - [offline-recovery](offline-recovery.md): Recovery from stopped directories, as a new generation
 - [offline-recovery-independent-test](offline-recovery-independent-test.md): What an independent tester found in offline recovery, and what held
