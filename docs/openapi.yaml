@@ -908,6 +908,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Nodes"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/finalize-upgrade:
+    post:
+      operationId: finalizeUpgrade
+      summary: Activate a protocol version that all nodes support. No rollback is possible afterwards.
+      security: [{token: [admin]}, {}]
+      parameters:
+        - name: protocol_version
+          in: query
+          required: true
+          description: At least the active version, which changes nothing
+          example: 6
+          schema: {type: integer}
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/nodes/remove:
     post:
       operationId: removeNodes
@@ -934,6 +949,7 @@ paths:
                 required: [ready, version]
                 properties:
                   ready: {const: true}
+                  protocol_version: {type: integer, description: The active one}
                   version: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
   /livez:
@@ -1091,6 +1107,7 @@ components:
                     id: {type: integer}
                     address: {type: string}
               revision: {$ref: "#/components/schemas/Count"}
+              protocol_version: {type: integer, description: The active one}
               settled: {type: boolean, description: "No replica is missing, all serve and no move is planned"}
               warning: {type: string, description: "Present while too few nodes run for a change of the log members; it names the remedy"}
               nodes:
@@ -1107,6 +1124,8 @@ components:
                     cores: {$ref: "#/components/schemas/Count"}
                     memory_bytes: {$ref: "#/components/schemas/Count"}
                     software_version: {type: string}
+                    min_protocol_version: {type: integer, description: Of the program that the node last ran}
+                    max_protocol_version: {type: integer}
                     roles: {type: array, items: {enum: [log, forest, shard]}}
                     fixed_roles: {type: boolean}
                     state: {enum: [active, draining, drained, removing]}
@@ -1438,6 +1457,7 @@ components:
         visible_version: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
         truncated_version: {$ref: "#/components/schemas/Count"}
+        protocol_version: {type: integer, description: The active one}
         problems: {type: array, items: {type: string}, description: For people; the wording may change}
         services:
           type: array

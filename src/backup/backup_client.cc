@@ -12,6 +12,8 @@ wire::BackupReply BackupClient::Call(const wire::BackupRequest& request) {
   if (!body) throw CallError(body.error());
   wire::BackupReply reply;
   if (!reply.ParseFromString(*body)) throw CallError({wire::INTERNAL, "malformed BackupReply"});
+  if (reply.protocol_version() > 0) CheckProtocolSupport("the cluster", reply.protocol_version());
+  protocol_version_ = std::max(protocol_version_, reply.protocol_version());
   if (!source_ && reply.has_cluster_id()) source_ = {reply.cluster_id(), reply.generation_id()};
   if (source_ && source_->cluster_id != reply.cluster_id()) {
     throw CallError(

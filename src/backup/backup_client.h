@@ -3,6 +3,7 @@
 
 #include "client/call_error.h"
 #include "client/client.h"
+#include "io/protocol_version.h"
 #include "wire/backup.pb.h"
 
 namespace spantree {
@@ -23,6 +24,8 @@ class BackupClient {
 
   boost::asio::io_context& io_context() { return io_context_; }
   std::optional<ClusterGeneration> source() const { return source_; }
+  // The highest of all replies. Call throws InputError for one that this program does not support.
+  uint32_t protocol_version() const { return protocol_version_; }
   const ClientOptions& options() const { return options_; }
   Client& client() { return client_; }
 
@@ -31,6 +34,7 @@ class BackupClient {
   ClientOptions options_;
   Client client_;
   std::optional<ClusterGeneration> source_;
+  uint32_t protocol_version_ = kFirstNegotiatedProtocol;
 };
 
 }  // namespace spantree

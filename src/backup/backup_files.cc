@@ -65,6 +65,7 @@ void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
                                 {"lost_versions", FormatLostVersions(manifest.lost_versions)},
                                 {"files_checksum", std::to_string(manifest.files_checksum)}};
   if (!manifest.sources.empty()) fields.emplace("sources", FormatSources(manifest.sources));
+  fields.emplace("protocol_version", manifest.protocol_version);
   fields.emplace("checksum", ComputeFieldsChecksum(fields));
   ReplaceFile(files, kManifestName, serialize(fields) + '\n');
 }
@@ -98,11 +99,14 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
     if (manifest.slot_count == 0) throw std::out_of_range("slot_count is 0");
     std::ignore = manifest.GetVersion();
     if (fields.contains("sources")) manifest.sources = ParseSources(value);
+    if (const boost::json::value* version = fields.if_contains("protocol_version"))
+      manifest.protocol_version = version->to_number<uint32_t>();
     if (lost_versions != nullptr)
       manifest.lost_versions = ParseLostVersions(lost_versions->as_array());
   } catch (const std::exception& cause) {
     throw CorruptionError(fmt::format("{} has a missing or invalid field: {}", path, cause.what()));
   }
+  CheckProtocolSupport(path, manifest.protocol_version);
   // Nodes of release 0.1.0 did not report earlier restores. The base version of any such restore
   // precedes the copied log.
   if (lost_versions == nullptr ||

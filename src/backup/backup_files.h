@@ -8,6 +8,7 @@
 
 #include "graph/source.h"
 #include "io/checkpoint_file.h"
+#include "io/protocol_version.h"
 #include "log/lost_versions.h"
 
 namespace spantree {
@@ -28,6 +29,7 @@ struct BackupManifest {
   wire::LostVersions lost_versions;  // Of the restores and forced recoveries before the backup.
   bool has_version_gap = false;  // The updates file has a gap block. ReadManifest does not set it.
   std::vector<SourceState> sources;  // At the backup's version, without their sessions.
+  uint32_t protocol_version = kFirstNegotiatedProtocol;  // No file has a later format.
 };
 
 // `checksums` are those of the slot files in slot order, then of the updates and the site names.

@@ -94,6 +94,7 @@ class BackupAttempt {
     for (const char* name : {kBackupUpdatesName, kBackupSiteNamesName}) {
       checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));
     }
+    manifest.protocol_version = client_.protocol_version();
     manifest.files_checksum = CombineChecksums(checksums_);
     manifest.has_version_gap = has_version_gap_;
     manifest.unix_time_ms = GetUnixTimeMs();

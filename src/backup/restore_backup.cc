@@ -11,6 +11,20 @@
 namespace spantree {
 namespace {
 
+// The backup may hold data that earlier protocol versions cannot represent.
+void CheckTargetProtocol(BackupClient& client, uint32_t backup_version) {
+  if (backup_version <= client.protocol_version()) return;
+  wire::BackupRequest request;
+  request.mutable_layout();
+  request.set_accepts_sources(true);
+  client.Call(request);
+  if (backup_version <= client.protocol_version()) return;
+  throw std::runtime_error(
+      fmt::format("the backup has protocol version {}, but the cluster has {}; upgrade its nodes "
+                  "and run `spantree cluster finalize-upgrade`",
+                  backup_version, client.protocol_version()));
+}
+
 wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Version base_version) {
   const SessionId session(
       std::stoull(client.FetchObject("POST", "/v1/sessions").at("session").as_string().c_str()));
@@ -112,6 +126,7 @@ boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& ba
                                          base_version, backup.manifest().GetVersion()));
   }
   BackupClient client(options);
+  CheckTargetProtocol(client, backup.manifest().protocol_version);
   const wire::Restore restore = StartRestore(client, backup, base_version);
   const SessionRenewer renewer(options, SessionId(restore.session()));
   if (requested_base_version && Version(restore.base_version()) < base_version) {

@@ -128,6 +128,16 @@ std::optional<Version> ClientCommand::FindReplicaVersion() const {
   return results ? std::optional(results->version) : std::nullopt;
 }
 
+// UNAVAILABLE describes only the last attempt. An earlier one may have taken effect.
+boost::json::value ClientCommand::ChangeCluster(const std::string& target) {
+  return Await<boost::json::value>([&](const Callback<boost::json::value>& callback) {
+    client_.SendRequest("POST", target, "", [callback](Result<boost::json::value> result) {
+      if (result || result.error().code != wire::UNAVAILABLE) return callback(std::move(result));
+      callback(Error{wire::OUTCOME_UNKNOWN, result.error().message});
+    });
+  });
+}
+
 void ClientCommand::ThrowError(const Error& error) const {
   // A node that waits for the version exceeds the attempt's timeout, like an unresponsive one.
   if (error.code == wire::UNAVAILABLE && options_.min_version) {

@@ -40,6 +40,8 @@ class ClientCommand {
   std::optional<Version> FindReplicaVersion() const;
   boost::json::value SendRequest(const std::string& method, const std::string& target,
                                  const std::string& body = "");
+  // POSTs an administrative request, whose outcome is unknown after a timeout.
+  boost::json::value ChangeCluster(const std::string& target);
 
   boost::asio::io_context& io_context() { return io_context_; }
   const ClientOptions& options() const { return options_; }

@@ -15,6 +15,7 @@ namespace spantree {
 namespace {
 
 constexpr std::chrono::seconds kInitTimeout(300);
+constexpr std::chrono::seconds kFinalizeTimeout(60);
 constexpr Duration kInitPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kInitReportInterval = std::chrono::seconds(1);
 
@@ -45,6 +46,22 @@ void RunInitCommand(const ClientCommand& command) {
     }
     std::this_thread::sleep_for(kInitPollInterval);
   }
+}
+
+// Asks for the highest version of any node, so that the error names the nodes that lack it.
+void RunFinalizeCommand(ClientCommand& command) {
+  const boost::json::value list = command.SendRequest("GET", "/v1/admin/nodes");
+  const auto* previous_version = list.as_object().if_contains("protocol_version");
+  if (previous_version == nullptr) throw InputError("the cluster runs a release before 0.2.0");
+  auto version = previous_version->to_number<uint32_t>();
+  for (const boost::json::value& node : list.at("nodes").as_array()) {
+    version = std::max(version, node.at("max_protocol_version").to_number<uint32_t>());
+  }
+  const boost::json::value result =
+      command.ChangeCluster(fmt::format("/v1/admin/finalize-upgrade?protocol_version={}", version));
+  const boost::json::object versions = {{"previous_protocol_version", *previous_version},
+                                        {"protocol_version", result.at("protocol_version")}};
+  PrintObject(command, serialize(versions) + '\n');
 }
 
 void AddUpCommand(CLI::App& cluster_command) {
@@ -82,10 +99,15 @@ void AddUpCommand(CLI::App& cluster_command) {
 }  // namespace
 
 void AddClusterCommand(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("cluster", "Found a cluster, or run one on this machine")
-                           ->require_subcommand(1);
+  CLI::App& command =
+      *app.add_subcommand("cluster", "Found or upgrade a cluster, or run one on this machine")
+           ->require_subcommand(1);
   AddClientCommand(command, "init", "Found a new, empty cluster of the waiting nodes, once",
                    kInitTimeout, RunInitCommand);
+  AddClientCommand(
+      command, "finalize-upgrade",
+      "Activate the protocol version of the upgraded nodes; no rollback is possible afterwards",
+      kFinalizeTimeout, RunFinalizeCommand);
   AddUpCommand(command);
 }
 

@@ -27,18 +27,6 @@ json::value FetchNodeList(ClientCommand& command) {
   return command.SendRequest("GET", "/v1/admin/nodes");
 }
 
-// UNAVAILABLE describes only the last attempt. An earlier one may have taken effect.
-json::value ChangeNodes(ClientCommand& command, const std::string& suffix) {
-  return command.Await<json::value>([&](const Callback<json::value>& callback) {
-    command.client().SendRequest("POST", "/v1/admin/nodes" + suffix, "",
-                                 [callback](Result<json::value> list) {
-                                   if (list || list.error().code != wire::UNAVAILABLE)
-                                     return callback(std::move(list));
-                                   callback(Error{wire::OUTCOME_UNKNOWN, list.error().message});
-                                 });
-  });
-}
-
 // `name` is an id, an advertised "host:port", or a host with one node. A removed node keeps its
 // name, so that its removal can be repeated.
 uint64_t ResolveNodeName(const json::value& list, const std::string& name) {
@@ -81,22 +69,24 @@ std::string DescribeRemainingWork(const json::value& list, const NodesArguments&
 
 std::string FormatNodeTable(const json::value& list) {
   constexpr const char* kRowFormat =
-      "{:<5} {:<21} {:<8} {:<18} {:<9} {:<8} {:<6} {:<6} {:<5} {:<7} {}\n";
+      "{:<5} {:<21} {:<8} {:<18} {:<9} {:<8} {:<6} {:<6} {:<5} {:<7} {:<9} {}\n";
   std::string table = fmt::format(kRowFormat, "id", "address", "zone", "roles", "state", "healthy",
-                                  "log", "forest", "slots", "primary", "software");
+                                  "log", "forest", "slots", "primary", "protocols", "software");
   for (const json::value& node : list.at("nodes").as_array()) {
     const auto get_field = [&](const char* name) {
-      const json::value& value = node.at(name);
+      const json::value value = json::object(node.as_object())[name];  // Null in earlier releases.
       const std::string text =
           value.is_string() ? std::string(value.as_string()) : serialize(value);
       return value.is_null() || text.empty() ? "-" : text;
     };
     const auto roles = json::value_to<std::vector<std::string>>(node.at("roles"));
+    const std::string protocols =
+        get_field("min_protocol_version") + "-" + get_field("max_protocol_version");
     table += fmt::format(kRowFormat, get_field("id"), get_field("address"), get_field("zone"),
                          roles.empty() ? "gateway" : fmt::to_string(fmt::join(roles, "+")),
                          get_field("state"), get_field("healthy"), get_field("log_member"),
                          get_field("forest_replica"), get_field("slots"),
-                         get_field("primary_slots"), get_field("software_version"));
+                         get_field("primary_slots"), protocols, get_field("software_version"));
   }
   return table + fmt::format("\nsettled: {}\n", list.at("settled").as_bool());
 }
@@ -163,7 +153,7 @@ void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
         fmt::format("/{}?nodes={}&revision={}", arguments.action, fmt::join(ids, ","),
                     list.at("revision").to_number<uint64_t>());
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
-    list = ChangeNodes(command, suffix);
+    list = command.ChangeCluster("/v1/admin/nodes" + suffix);
   }
   std::string last_warning;
   PrintNewWarning(list, last_warning);

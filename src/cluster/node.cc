@@ -12,8 +12,8 @@
 namespace spantree {
 namespace {
 
-NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
-                          Membership membership) {
+NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity, Membership membership,
+                          std::shared_ptr<ProtocolState> protocol) {
   if (options.history_bytes == ClusterOptions().history_bytes) {
     options.history_bytes =
         std::min(options.history_bytes, GetMaxHistoryBytes(identity.node().memory_bytes()));
@@ -24,7 +24,7 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
           membership.is_founder,
           membership.checkpoint_version,
           membership.is_restored_copy,
-          ClusterMap(std::move(membership.placement)),
+          ClusterMap(std::move(membership.placement), std::move(protocol)),
           Witness(std::move(membership.history),
                   membership.is_confirmed && !membership.is_restored_copy,
                   membership.first_release_revision),
@@ -33,8 +33,9 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
 
 }  // namespace
 
-Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership)
-    : context_(CreateContext(options, std::move(identity), membership)),
+Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership,
+           std::shared_ptr<ProtocolState> protocol)
+    : context_(CreateContext(options, std::move(identity), membership, std::move(protocol))),
       published_view_(std::make_unique<PublishedView>(context_.witness)),
       snapshot_orders_(std::make_unique<SnapshotOrders>()) {
   context_.status.SetOutages(std::move(membership.outages));
@@ -48,8 +49,8 @@ std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
   if (kind == ServiceKind::kMonitor) return context_.failure_monitor.CreateService(runtime);
   const bool holds_replicas =
       kind == ServiceKind::kForest || kind == ServiceKind::kShard || kind == ServiceKind::kQuery;
-  return std::make_unique<FencedService>(runtime, context_.witness, context_.failure_monitor,
-                                         context_.status, holds_replicas,
+  return std::make_unique<FencedService>(runtime, context_.witness, context_.map.protocol(),
+                                         context_.failure_monitor, context_.status, holds_replicas,
                                          std::bind_front(&Node::CreateUnfencedService, this));
 }
 

@@ -18,7 +18,8 @@ class SnapshotOrders;
 // Must outlive the services that it creates.
 class Node {
  public:
-  Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership);
+  Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership,
+       std::shared_ptr<ProtocolState> protocol = std::make_shared<ProtocolState>());
   ~Node();
 
   // Creates and starts the service runtime.GetAddress().service. Call it on that service's thread,

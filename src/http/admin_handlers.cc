@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "cluster/topology/node_table.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "format/fields.h"
 #include "http/handlers.h"
 
@@ -31,6 +32,8 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
         {"cores", node.core_count()},
         {"memory_bytes", node.memory_bytes()},
         {"software_version", node.software_version()},
+        {"min_protocol_version", GetProtocols(node).min_version},
+        {"max_protocol_version", GetProtocols(node).max_version},
         {"roles", json::value_from(GetRoleNames(GetRoles(node)))},
         {"fixed_roles", node.has_fixed_roles()},
         {"state", GetStateName(entry)},
@@ -47,6 +50,7 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
   }
   json::object document = {{"revision", list.revision()},
                            {"settled", list.is_settled()},
+                           {"protocol_version", list.protocol_version()},
                            {"nodes", std::move(nodes)},
                            {"removed_nodes", std::move(removed_nodes)}};
   if (!list.warning().empty()) document["warning"] = list.warning();
@@ -129,6 +133,17 @@ HandlerResult HandleSetRole(Connection& connection, Request& request) {
     SetRoles(node, ParseRoles(role));
     change.set_role_mask(node.role_mask());
   }
+  return SendAdminRequest(connection, std::move(change));
+}
+
+HandlerResult HandleFinalizeUpgrade(Connection& connection, Request& request) {
+  const uint64_t version = request.target.GetUnsigned("protocol_version");
+  if (version > UINT32_MAX) {
+    throw InputError(fmt::format("protocol_version={} is above {}", version, UINT32_MAX));
+  }
+  wire::AdminRequest change;
+  change.set_action(wire::AdminRequest::FINALIZE_UPGRADE);
+  change.set_protocol_version(version);
   return SendAdminRequest(connection, std::move(change));
 }
 

@@ -86,6 +86,7 @@ HandlerResult HandleListNodes(Connection& connection, Request& request);
 HandlerResult HandleDrainNodes(Connection& connection, Request& request);
 HandlerResult HandleRemoveNodes(Connection& connection, Request& request);
 HandlerResult HandleSetRole(Connection& connection, Request& request);
+HandlerResult HandleFinalizeUpgrade(Connection& connection, Request& request);
 HandlerResult HandleBackup(Connection& connection, Request& request);
 
 // status_handlers.cc

@@ -7,6 +7,7 @@
 #include "cluster/gateway/api.h"
 #include "io/descriptor_limit.h"
 #include "io/memory_account.h"
+#include "io/protocol_version.h"
 #include "security/tls_context.h"
 #include "security/tokens.h"
 
@@ -30,6 +31,7 @@ struct HttpServerOptions {
   // Both are thread-safe. A generation continues itself and those from which it was recovered.
   std::function<uint64_t()> get_generation_id = [] { return 0; };
   std::function<bool(uint64_t generation_id)> continues_generation = [](uint64_t) { return true; };
+  std::shared_ptr<const ProtocolState> protocol = std::make_shared<ProtocolState>();
 
   TlsContext tls;                 // From LoadHttpsTlsContext, or null for plain HTTP.
   Reloadable<TokenTable> tokens;  // Without it, every request has admin access.

@@ -185,8 +185,9 @@ void AddClusterMetrics(const ClusterStatus& status, MetricsWriter& writer) {
 }  // namespace
 
 std::string FormatMetrics(const HttpCounters& counters, uint64_t change_bytes,
-                          const TlsContext& tls, const NodeStatus& node,
-                          const ClusterStatus* cluster, const TreeSummary* tree) {
+                          const TlsContext& tls, const ProtocolState& protocol,
+                          const NodeStatus& node, const ClusterStatus* cluster,
+                          const TreeSummary* tree) {
   MetricsWriter writer;
   AddHttpMetrics(counters, change_bytes, writer);
   writer.AddSample(
@@ -195,6 +196,15 @@ std::string FormatMetrics(const HttpCounters& counters, uint64_t change_bytes,
       tls ? GetRemainingValidity(tls).count() : std::numeric_limits<double>::infinity());
   writer.AddSample("node_info", "1, with the version of the program that this node runs.", 1,
                    fmt::format(R"(software_version="{}")", node.software_version));
+  writer.AddSample("node_protocol_version", "The active protocol version, as this node knows it.",
+                   protocol.active_version());
+  writer.AddSample("node_min_protocol_version", "The lowest protocol version of this program.",
+                   protocol.supported().min_version);
+  writer.AddSample("node_max_protocol_version", "The highest protocol version of this program.",
+                   protocol.supported().max_version);
+  writer.AddSample("node_has_protocol_mismatch",
+                   "1 while this node refuses a peer without a common protocol version.",
+                   protocol.DescribeMismatch().has_value());
   for (const ServiceStatus& service : node.services) {
     AddServiceMetrics(service, writer);
     if (service.role != "log") continue;

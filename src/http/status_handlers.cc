@@ -19,6 +19,10 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
                                     {"software_version", service.software_version},
                                     {"metrics", json::value_from(service.metrics)}});
   }
+  std::vector<std::string> problems = status.problems;
+  if (const auto mismatch = options.protocol->DescribeMismatch()) {
+    problems.insert(problems.begin(), *mismatch);
+  }
   json::object document = {
       {"node", options.node},
       {"generation_id", std::to_string(options.get_generation_id())},
@@ -30,10 +34,17 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
       {"visible_version", GetVisibleVersion(status.bounds).value},
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
-      {"problems", json::value_from(status.problems)},
+      {"protocol_version", options.protocol->active_version()},
+      {"problems", json::value_from(problems)},
       {"services", std::move(services)}};
   if (!status.is_available) document["outage_cause"] = status.outage_cause;
   return json::serialize(document) + '\n';
+}
+
+// Nodes of another protocol version look unreachable, so `error` would suggest a recovery.
+Response MakeStatusErrorResponse(Connection& connection, Error error) {
+  error.message = connection.context().options.protocol->DescribeMismatch().value_or(error.message);
+  return MakeErrorResponse(error);
 }
 
 StatusDetail ParseStatusDetail(std::string_view text) {
@@ -49,7 +60,7 @@ HandlerResult HandleStatus(Connection& connection, Request& request) {
   const StatusDetail detail =
       ParseStatusDetail(request.target.FindParameter("detail").value_or("standard"));
   const auto status = co_await connection.CallApi<ClusterStatus>(&Api::GetStatus, detail);
-  if (!status) co_return MakeErrorResponse(status.error());
+  if (!status) co_return MakeStatusErrorResponse(connection, status.error());
   connection.RaiseVersionFloor(GetVisibleVersion(status->bounds));
   co_return Response{FormatStatus(*status, connection.context().options)};
 }
@@ -76,9 +87,11 @@ HandlerResult HandleClusterId(Connection& connection, Request&) {
 
 HandlerResult HandleHealth(Connection& connection, Request&) {
   const auto version = co_await connection.CallApi<Version>(&Api::CheckReadiness);
-  if (!version) co_return MakeErrorResponse(version.error());
+  if (!version) co_return MakeStatusErrorResponse(connection, version.error());
   connection.RaiseVersionFloor(*version);
-  co_return Response{fmt::format("{{\"ready\":true,\"version\":{}}}\n", *version)};
+  co_return Response{fmt::format("{{\"ready\":true,\"version\":{},\"protocol_version\":{}}}\n",
+                                 *version,
+                                 connection.context().options.protocol->active_version())};
 }
 
 HandlerResult HandleLiveness(Connection&, Request&) { co_return Response{"{\"live\":true}\n"}; }
@@ -94,10 +107,10 @@ HandlerResult HandleMetrics(Connection& connection, Request&) {
   const auto total = context.try_answer_locally ? context.try_answer_locally({&query, 1}, Version())
                                                 : std::nullopt;
   const auto* tree = total ? &std::get<TreeSummary>(total->results.at(0)) : nullptr;
-  co_return Response{
-      .body = FormatMetrics(context.counters, context.change_cache->GetByteCount(),
-                            context.options.tls, *node, status ? &*status : nullptr, tree),
-      .content_type = "text/plain; version=0.0.4"};
+  co_return Response{.body = FormatMetrics(context.counters, context.change_cache->GetByteCount(),
+                                           context.options.tls, *context.options.protocol, *node,
+                                           status ? &*status : nullptr, tree),
+                     .content_type = "text/plain; version=0.0.4"};
 }
 
 }  // namespace spantree

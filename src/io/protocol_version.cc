@@ -1,12 +1,14 @@
 #include "io/protocol_version.h"
 
+#include <fmt/format.h>
+
 #include "graph/check.h"
 
 namespace spantree {
 namespace {
 
 // A refused peer connects again many times within this.
-constexpr Duration kMismatchLifetime = std::chrono::seconds(5);
+constexpr std::chrono::seconds kMismatchLifetime(5);
 
 }  // namespace
 
@@ -41,7 +43,8 @@ void ProtocolState::RaiseVersion(uint32_t version) {
   active_version_ = version;
 }
 
-void ProtocolState::RecordMismatch(std::string_view peer, ProtocolRange peer_range, TimePoint now) {
+void ProtocolState::RecordMismatch(std::string_view peer, ProtocolRange peer_range,
+                                   Clock::time_point now) {
   const std::lock_guard lock(mismatch_mutex_);
   mismatch_expiry_time_ = now + kMismatchLifetime;
   mismatch_ = fmt::format(
@@ -53,7 +56,7 @@ void ProtocolState::RecordMismatch(std::string_view peer, ProtocolRange peer_ran
           : "run releases with a common version on all nodes");
 }
 
-std::optional<std::string> ProtocolState::DescribeMismatch(TimePoint now) const {
+std::optional<std::string> ProtocolState::DescribeMismatch(Clock::time_point now) const {
   const std::lock_guard lock(mismatch_mutex_);
   return now < mismatch_expiry_time_ ? std::optional(mismatch_) : std::nullopt;
 }

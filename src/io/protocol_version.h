@@ -7,11 +7,12 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
+#include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
-
-#include "io/runtime.h"
 
 namespace spantree {
 
@@ -44,6 +45,7 @@ void CheckProtocolSupport(std::string_view subject, uint32_t version,
 // The protocol versions of one node. Thread-safe.
 class ProtocolState {
  public:
+  using Clock = std::chrono::steady_clock;
   // Blocks until the version is durable, or throws.
   using VersionStore = std::function<void(uint32_t version)>;
 
@@ -62,9 +64,10 @@ class ProtocolState {
   void RaiseVersion(uint32_t version);
 
   // A connection of `peer`, which supports `peer_range`, has been refused.
-  void RecordMismatch(std::string_view peer, ProtocolRange peer_range, TimePoint now);
+  void RecordMismatch(std::string_view peer, ProtocolRange peer_range,
+                      Clock::time_point now = Clock::now());
   // Describes a recent one, with the remedy.
-  std::optional<std::string> DescribeMismatch(TimePoint now) const;
+  std::optional<std::string> DescribeMismatch(Clock::time_point now = Clock::now()) const;
 
  private:
   const ProtocolRange supported_;
@@ -73,7 +76,7 @@ class ProtocolState {
   std::atomic<uint32_t> active_version_;  // Written under `store_mutex_`.
   mutable std::mutex mismatch_mutex_;
   std::string mismatch_;
-  TimePoint mismatch_expiry_time_ = TimePoint::min();
+  Clock::time_point mismatch_expiry_time_;
 };
 
 }  // namespace spantree

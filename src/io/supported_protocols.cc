@@ -1,4 +1,4 @@
-// A file of its own, which tests/next_release replaces.
+// A file of its own, so that the linker can redirect all calls (tests/next_release).
 #include "io/protocol_version.h"
 
 namespace spantree {

@@ -37,11 +37,10 @@ void NodeRuntime::CheckProtocols(const Handshake& handshake, bool is_to_alias) {
   if (handshake.protocols.Overlaps(protocol.supported())) return;
   // All negotiated versions share the join protocol, which reports the difference to the sender.
   if (is_to_alias && handshake.protocols.min_version >= kFirstNegotiatedProtocol) return;
-  const TimePoint now = GetMonotonicTime();
   protocol.RecordMismatch(
       is_to_alias ? "another node" : fmt::format("node {}", handshake.source.node),
-      handshake.protocols, now);
-  throw ProtocolError(protocol.DescribeMismatch(now).value_or(""));
+      handshake.protocols);
+  throw ProtocolError(protocol.DescribeMismatch().value_or(""));
 }
 
 void NodeRuntime::HandleConnection(AcceptedConnection connection) {

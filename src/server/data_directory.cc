@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "cluster/topology/node_table.h"
+#include "cluster/topology/protocol_upgrade.h"
+#include "format/fields.h"
 #include "graph/check.h"
 #include "io/checkpoint_file.h"
 #include "io/logging.h"
@@ -23,6 +25,7 @@ constexpr const char* kFormatField = "format version 3";
 constexpr std::array kReadableFormatFields = {"format version 1", "format version 2", kFormatField};
 constexpr std::string_view kClusterNamePrefix = "cluster name ";
 constexpr std::string_view kAddressPrefix = "address ";
+constexpr std::string_view kProtocolPrefix = "protocol version ";
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
 
 [[noreturn]] void ThrowMismatch(const std::filesystem::path& directory, std::string_view prefix,
@@ -51,8 +54,11 @@ std::optional<IdentityFile> ReadIdentityFile(const std::filesystem::path& direct
     if (std::ranges::count(kReadableFormatFields, format) == 0) {
       ThrowMismatch(directory, "", format, kFormatField);
     }
-    return IdentityFile{{read_field(kClusterNamePrefix), read_field(kAddressPrefix)},
-                        format == kFormatField};
+    NodeIdentity identity{read_field(kClusterNamePrefix), read_field(kAddressPrefix)};
+    if (const std::string version = read_field(kProtocolPrefix); !version.empty()) {
+      identity.protocol_version = ParseUnsigned("the protocol version", version);
+    }
+    return IdentityFile{std::move(identity), format == kFormatField};
   } catch (const IoError& error) {
     // A node with a damaged disk must start, so that it can be repaired from its peers.
     WriteLogLine(Severity::kWarning, {kFirstTemporaryId, ServiceKind::kGateway},
@@ -67,7 +73,21 @@ void WriteIdentityFile(const std::filesystem::path& directory, const NodeIdentit
                     sink(kFormatField);
                     sink(std::string(kClusterNamePrefix) + identity.cluster_name);
                     sink(std::string(kAddressPrefix) + identity.address);
+                    sink(fmt::format("{}{}", kProtocolPrefix, identity.protocol_version));
                   });
+}
+
+// The map has the version too, in case that the identity is damaged.
+uint32_t FindProtocolVersion(const std::filesystem::path& directory,
+                             const std::optional<IdentityFile>& file) {
+  uint32_t version = file ? file->identity.protocol_version : kFirstNegotiatedProtocol;
+  const std::optional<Membership> membership = ReadStoredMembership(directory);
+  if (membership) version = std::max(version, GetProtocolVersion(membership->placement));
+  // The directory of a node that has not joined suits every program.
+  if (membership || version > kFirstNegotiatedProtocol) {
+    CheckProtocolSupport(fmt::format("data directory {}", directory.native()), version);
+  }
+  return version;
 }
 
 }  // namespace
@@ -92,8 +112,14 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration ti
   return lock;
 }
 
-void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& identity) {
+uint32_t ReadProtocolVersion(const std::filesystem::path& directory) {
+  return FindProtocolVersion(directory, ReadIdentityFile(directory));
+}
+
+void VerifyIdentity(const std::filesystem::path& directory, NodeIdentity identity) {
   const std::optional<IdentityFile> file = ReadIdentityFile(directory);
+  identity.protocol_version =
+      std::max(identity.protocol_version, FindProtocolVersion(directory, file));
   if (file && file->identity.cluster_name != identity.cluster_name) {
     ThrowMismatch(directory, kClusterNamePrefix, file->identity.cluster_name,
                   identity.cluster_name);
@@ -104,7 +130,10 @@ void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& 
   if (address && *address != identity.address) {
     ThrowMismatch(directory, kAddressPrefix, *address, identity.address);
   }
-  if (!file || !file->has_current_format) WriteIdentityFile(directory, identity);
+  if (!file || !file->has_current_format ||
+      file->identity.protocol_version < identity.protocol_version) {
+    WriteIdentityFile(directory, identity);
+  }
 }
 
 std::optional<NodeIdentity> ReadIdentity(const std::filesystem::path& directory) {
@@ -115,7 +144,7 @@ std::optional<NodeIdentity> ReadIdentity(const std::filesystem::path& directory)
 void ChangeAddress(const std::filesystem::path& directory, const std::string& address) {
   const std::optional<NodeIdentity> identity = ReadIdentity(directory);
   if (identity && identity->address != address) {
-    WriteIdentityFile(directory, {identity->cluster_name, address});
+    WriteIdentityFile(directory, {identity->cluster_name, address, identity->protocol_version});
   }
 }
 

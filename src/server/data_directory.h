@@ -5,6 +5,7 @@
 
 #include "cluster/control/membership_file.h"
 #include "io/file_descriptor.h"
+#include "io/protocol_version.h"
 #include "io/runtime.h"
 
 namespace spantree {
@@ -12,15 +13,20 @@ namespace spantree {
 struct NodeIdentity {
   std::string cluster_name;
   std::string address;  // The advertised host and peer port.
+  uint32_t protocol_version = kFirstNegotiatedProtocol;
 };
 
 // Creates `directory` if needed, and locks it until the result is closed or the process ends. Waits
 // up to `timeout` for the holder, which may have been killed just now. Throws IoError.
 FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration timeout);
 
-// Records `identity` in a new directory. Throws InputError if `directory` has another identity or
-// format version.
-void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& identity);
+// The protocol version of the files in `directory`. Throws InputError if this program does not
+// support it.
+uint32_t ReadProtocolVersion(const std::filesystem::path& directory);
+
+// Records `identity` in a new directory, and raises the protocol version of any to that of
+// `identity`. Throws InputError if `directory` has another identity, or an unsupported version.
+void VerifyIdentity(const std::filesystem::path& directory, NodeIdentity identity);
 // Returns nullopt if the file is absent or damaged. Throws InputError for a later format version.
 std::optional<NodeIdentity> ReadIdentity(const std::filesystem::path& directory);
 // Replaces the address in the identity, if `directory` has one.

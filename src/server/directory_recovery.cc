@@ -3,6 +3,7 @@
 #include <random>
 
 #include "cluster/topology/node_table.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "graph/check.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
@@ -37,7 +38,9 @@ FileDescriptor LockMemberDirectory(const path& directory) {
         "node. A node that has lost its data joins after the recovery, with an empty directory",
         directory.native()));
   }
-  return LockDirectory(directory, kLockTimeout);
+  FileDescriptor lock = LockDirectory(directory, kLockTimeout);
+  ReadProtocolVersion(directory);  // Refuses a later format.
+  return lock;
 }
 
 // The log writes its segments in place, and `cp -al` shares them with another data directory.
@@ -61,11 +64,11 @@ RecoveryOptions CreateRecoveryOptions() {
 
 wire::DirectorySummary SummarizeDataDirectory(const path& directory) {
   const FileDescriptor lock = LockMemberDirectory(directory);
-  ReadIdentity(directory);  // Refuses a later format.
   return CallWithServiceDirectories(directory, ReadDirectorySummary);
 }
 
 void CheckDataDirectory(const path& directory, const wire::RecoveryPlan& plan) {
+  CheckProtocolSupport("the plan", GetProtocolVersion(plan.placement()));
   const wire::DirectorySummary summary = SummarizeDataDirectory(directory);
   CallWithServiceDirectories(directory, [&](const auto&) { CheckRecoveryPlan(summary, plan); });
 }

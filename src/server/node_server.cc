@@ -51,13 +51,25 @@ PollResult PollWhilePending(NodeRuntime& runtime, ServiceKind kind, Duration tim
   return PollResult::kTimedOut;
 }
 
+NodeIdentity GetIdentity(const NodeServerOptions& options) {
+  return {options.identity.cluster_name(), FormatAddress(options.identity.node().address())};
+}
+
 FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
   FileDescriptor lock = LockDirectory(options.runtime.data_directory, kLockTimeout);
-  VerifyIdentity(
-      options.runtime.data_directory,
-      {options.identity.cluster_name(), FormatAddress(options.identity.node().address())});
+  VerifyIdentity(options.runtime.data_directory, GetIdentity(options));
   FinishInterruptedRecovery(options.runtime.data_directory);
   return lock;
+}
+
+NodeServerOptions AddProtocolState(NodeServerOptions options) {
+  const std::filesystem::path& directory = options.runtime.data_directory;
+  options.runtime.protocol = std::make_shared<ProtocolState>(
+      GetSupportedProtocols(), ReadProtocolVersion(directory),
+      [directory, identity = GetIdentity(options)](uint32_t version) {
+        VerifyIdentity(directory, {identity.cluster_name, identity.address, version});
+      });
+  return options;
 }
 
 uint64_t ChooseMemoryLimit(const NodeServerOptions& options) {
@@ -73,6 +85,8 @@ wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
   http_address.set_port(options.http_port);
   node.set_http_url((credentials.https_tls ? "https://" : "http://") + FormatAddress(http_address));
   node.set_memory_bytes(ChooseMemoryLimit(options));
+  node.set_min_protocol_version(GetSupportedProtocols().min_version);
+  node.set_max_protocol_version(GetSupportedProtocols().max_version);
   return identity;
 }
 
@@ -80,7 +94,6 @@ NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
                                      const NodeCredentials& credentials) {
   NodeRuntimeOptions runtime = options.runtime;
   runtime.tls = credentials.peer_tls;
-  runtime.protocol = std::make_shared<ProtocolState>(GetSupportedProtocols());
   runtime.temporary_id = GetTemporaryId(options.identity.node().address());
   return runtime;
 }
@@ -150,6 +163,7 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
           .node = node,
           .cluster_id = cluster_id,
+          .protocol = options.runtime.protocol,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
           .allowed_hosts = std::move(allowed_hosts),
@@ -194,16 +208,17 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
                        const Task& on_wait)
     : credentials_(std::move(credentials)),
       directory_lock_(OpenDataDirectory(options)),
-      identity_(CompleteIdentity(options, credentials_)),
-      membership_(LoadMembership(GetRuntimeOptions(options, credentials_),
-                                 GetJoiningHttpOptions(options, credentials_), identity_,
+      options_(AddProtocolState(options)),
+      identity_(CompleteIdentity(options_, credentials_)),
+      membership_(LoadMembership(GetRuntimeOptions(options_, credentials_),
+                                 GetJoiningHttpOptions(options_, credentials_), identity_,
                                  options.founding_delay, on_wait)),
-      node_(GetClusterOptions(options, membership_), identity_,
-            CompleteMembership(membership_, options)),
-      runtime_(GetMemberRuntimeOptions(options, credentials_, membership_, node_.witness()),
+      node_(GetClusterOptions(options_, membership_), identity_,
+            CompleteMembership(membership_, options_), options_.runtime.protocol),
+      runtime_(GetMemberRuntimeOptions(options_, credentials_, membership_, node_.witness()),
                kAllServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetMemberHttpOptions(options, credentials_, membership_, node_.witness(), runtime_),
+          GetMemberHttpOptions(options_, credentials_, membership_, node_.witness(), runtime_),
           WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, ReadPoint point) {

@@ -15,7 +15,7 @@ struct NodeServerOptions {
   wire::JoinRequest identity;
   Duration founding_delay = std::chrono::seconds(3);
   ClusterOptions cluster;
-  NodeRuntimeOptions runtime;  // Without the ids, which the cluster assigns.
+  NodeRuntimeOptions runtime;  // Without `protocol`, and the ids that the cluster assigns.
   SecurityOptions security;
   uint16_t http_port = 8000;
   UrlReplacements url_replacements;
@@ -52,6 +52,7 @@ class NodeServer {
   // Each member uses those above it.
   const NodeCredentials credentials_;
   FileDescriptor directory_lock_;
+  const NodeServerOptions options_;
   const wire::JoinRequest identity_;
   const Membership membership_;
   Node node_;

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "graph/check.h"
 #include "raft/history.h"
 #include "sim_runtime/world.h"
 
@@ -51,8 +52,8 @@ class FencedServiceTest : public testing::Test {
       return std::make_unique<RecordingService>(events, reset_count);
     };
     sim::Machine& machine = world.AddMachine({kPeer.service}, [=, this](Runtime& runtime) {
-      return std::make_unique<FencedService>(runtime, witness, monitor, status, holds_replicas,
-                                             create_service);
+      return std::make_unique<FencedService>(runtime, witness, protocol, monitor, status,
+                                             holds_replicas, create_service);
     });
     machine.Start();
     const auto record_task = [this] { events.tasks.push_back(0); };
@@ -74,6 +75,16 @@ class FencedServiceTest : public testing::Test {
     world.GetMachine(0).FindService(address.service)->HandleMessage(address, {});
   }
 
+  void DeliverStampedMessage(
+      uint32_t protocol_version,
+      const std::function<void(wire::HistoryStamp&)>& edit_stamp = [](auto&) {}) {
+    wire::Message message;
+    witness.FillStamp(*message.mutable_stamp());
+    message.mutable_stamp()->set_protocol_version(protocol_version);
+    edit_stamp(*message.mutable_stamp());
+    world.GetMachine(0).FindService(kPeer.service)->HandleMessage(kPeer, std::move(message));
+  }
+
   // Returns whether a message of the service to another node reaches the network.
   bool CanSendMessage() {
     bool is_sent = false;
@@ -87,6 +98,8 @@ class FencedServiceTest : public testing::Test {
   }
 
   Witness witness{{}, /*is_confirmed=*/true};
+  std::function<void(uint32_t)> store_version = [](uint32_t) {};
+  ProtocolState protocol{{6, 8}, 6, [this](uint32_t version) { store_version(version); }};
   FailureMonitor monitor{0, Timeouts()};
   NodeStatusStore status;
   ServiceEvents events;
@@ -137,6 +150,37 @@ TEST_F(FencedServiceTest, SupersededNodeRunsNoReplicasUntilItsGenerationIsReplac
   ReplaceGeneration();
   world.RunFor(1s);
   EXPECT_THAT(events.creations, ElementsAre(0, 2));
+}
+
+TEST_F(FencedServiceTest, ProtocolVersionOfAMessageIsStoredOnceAndBeforeAnyUse) {
+  StartService(/*holds_replicas=*/true);
+  std::vector<uint32_t> stored_versions;
+  store_version = [&](uint32_t version) {
+    EXPECT_EQ(protocol.active_version(), 6);
+    EXPECT_EQ(events.messages.size(), 1);
+    stored_versions.push_back(version);
+  };
+  for (const uint32_t version : {0, 7, 7, 0}) DeliverStampedMessage(version);
+  EXPECT_THAT(stored_versions, ElementsAre(7));
+  EXPECT_EQ(protocol.active_version(), 7);
+  EXPECT_EQ(events.messages.size(), 4);
+}
+
+TEST_F(FencedServiceTest, MessageIsNotHandledIfItsProtocolVersionIsUnsupportedOrCannotBeStored) {
+  StartService(/*holds_replicas=*/true);
+  EXPECT_THROW(DeliverStampedMessage(9), InputError);
+  store_version = [](uint32_t) { throw IoError("the disk is full"); };
+  EXPECT_THROW(DeliverStampedMessage(7), IoError);
+  EXPECT_EQ(protocol.active_version(), 6);
+  EXPECT_THAT(events.messages, IsEmpty());
+}
+
+TEST_F(FencedServiceTest, OtherClustersAndGenerationsDoNotRaiseTheProtocolVersion) {
+  StartService(/*holds_replicas=*/true);
+  world.network().SetFilter([](const sim::Envelope& /*envelope*/) { return sim::Verdict::kDrop; });
+  DeliverStampedMessage(7, [](auto& stamp) { stamp.set_cluster_id(5); });
+  DeliverStampedMessage(7, [](auto& stamp) { stamp.set_generation_id(5); });
+  EXPECT_EQ(protocol.active_version(), 6);
 }
 
 TEST_F(FencedServiceTest, ServiceWithoutReplicasContinuesAfterAReset) {

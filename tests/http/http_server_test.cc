@@ -49,7 +49,7 @@ TEST_F(HttpServerTest, ServesTheDocumentedShapes) {
   EXPECT_EQ(connection.GetHeader("Spantree-Version"), "4");
   EXPECT_EQ(connection.GetHeader("Content-Type"), "text/csv; charset=utf-8");
   EXPECT_THAT(Call("GET /v1/status"), HasSubstr(R"("leader":1,"coordinator":null)"));
-  EXPECT_EQ(Call("GET /healthz"), "200 {\"ready\":true,\"version\":4}\n");
+  EXPECT_EQ(Call("GET /healthz"), "200 {\"ready\":true,\"version\":4,\"protocol_version\":6}\n");
 }
 
 TEST_F(HttpServerTest, ValidatesBinaryUpdates) {

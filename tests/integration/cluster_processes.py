@@ -16,6 +16,8 @@ from typing import Any, Callable, Iterator, Optional, Sequence
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SPANTREE_BINARY", REPOSITORY / "build/release/bin/spantree"))
+# It also supports the next protocol version (tests/next_release).
+NEXT_RELEASE_BINARY = BINARY.with_name("spantree_next_release")
 # Only a test that fails waits this long.
 TIMEOUT_S = 120.0
 # Above the ports of the history checker, and below those of outgoing connections.
@@ -58,8 +60,8 @@ def find_free_ports(port_count: int) -> int:
             return ports[0]
 
 
-def run_command(*arguments: object) -> "subprocess.CompletedProcess[str]":
-    command = [str(argument) for argument in (BINARY, *arguments)]
+def run_command(*arguments: object, binary: Path = BINARY) -> "subprocess.CompletedProcess[str]":
+    command = [str(argument) for argument in (binary, *arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
@@ -137,15 +139,18 @@ class Cluster:
         assert self._supervisor
         self._supervisor.send_signal(signal_number)
 
-    def kill_node(self, node_id: int) -> None:
-        """Also removes the node's resume token, as a power loss does."""
+    def stop_node(self, node_id: int, signal_number: int = signal.SIGTERM) -> None:
         if process := self._restarted_processes.pop(node_id, None):
-            process.kill()
+            process.send_signal(signal_number)
             process.wait()
         else:
             pid = self.nodes[node_id]["pid"]
-            os.kill(pid, signal.SIGKILL)
+            os.kill(pid, signal_number)
             wait_until(lambda: not is_process_running(pid), f"node {node_id} has ended")
+
+    def kill_node(self, node_id: int) -> None:
+        """Also removes the node's resume token, as a power loss does."""
+        self.stop_node(node_id, signal.SIGKILL)
         command = self.nodes[node_id]["command"]
         remove_resume_token(command[command.index("--advertise") + 1])
 
@@ -163,6 +168,10 @@ class Cluster:
             process = subprocess.Popen([*node["command"], *flags], stderr=log_file)
         self._restarted_processes[node_id] = process
         node["pid"] = process.pid
+
+    def restart_with_binary(self, node_id: int, binary: Path) -> None:
+        self.nodes[node_id]["command"][0] = str(binary)
+        self.restart_node(node_id)
 
     def empty_data_directory(self, node_id: int) -> None:
         shutil.rmtree(self.nodes[node_id]["data_dir"])

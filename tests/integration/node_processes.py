@@ -23,6 +23,7 @@ class Nodes:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.base_port = find_free_ports(2 * MAX_NODE_COUNT)
+        self.binary = BINARY  # Of the nodes that start from now on.
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def get_address(self, index: int) -> str:
@@ -38,7 +39,7 @@ class Nodes:
         self._start_process(index, *flags, "--seeds", seeds_text)
 
     def _start_process(self, index: int, *flags: str) -> None:
-        command = [str(BINARY), "node", "--data-dir", f"{self.directory}/{index}", *flags]
+        command = [str(self.binary), "node", "--data-dir", f"{self.directory}/{index}", *flags]
         command += ["--http-threads", "1", "--http-port", str(self.base_port + index)]
         command += ["--peer-port", str(self.base_port + MAX_NODE_COUNT + index)]
         with (self.directory / f"{index}.log").open("w") as log_file:

@@ -50,12 +50,12 @@ TEST_F(NodeRuntimeTest, AcceptsOnlyNodesWithACommonProtocolVersion) {
     sender.Send({1}, ++id);
     EXPECT_THAT(receiver.WaitForId(id), ElementsAre(id));
   }
-  EXPECT_EQ(options.protocol->DescribeMismatch(GetMonotonicTime()), std::nullopt);
+  EXPECT_EQ(options.protocol->DescribeMismatch(), std::nullopt);
 
   for (const ProtocolRange protocols : {ProtocolRange{4, 4}, {6, 6}, {9, 10}}) {
     tcp::socket socket(io_context);
     socket.connect(GetEndpoint(1));
-    const TimePoint start_time = GetMonotonicTime();
+    const auto start_time = ProtocolState::Clock::now();
     const std::string bytes = EncodeHandshake({kClusterId, 1, {0}, {1}, protocols});
     boost::asio::write(socket, boost::asio::buffer(bytes + EncodeMessage(++id)));
     WaitForClose(socket);
@@ -64,8 +64,9 @@ TEST_F(NodeRuntimeTest, AcceptsOnlyNodesWithACommonProtocolVersion) {
         options.protocol->DescribeMismatch(start_time),
         testing::Optional(testing::HasSubstr("node 0 supports " + FormatProtocols(protocols))));
   }
-  EXPECT_EQ(options.protocol->DescribeMismatch(GetMonotonicTime() + std::chrono::minutes(1)),
-            std::nullopt);
+  EXPECT_EQ(
+      options.protocol->DescribeMismatch(ProtocolState::Clock::now() + std::chrono::minutes(1)),
+      std::nullopt);
 }
 
 TEST_F(NodeRuntimeTest, TlsRefusesAnotherAuthorityAndPlaintextInBothDirections) {

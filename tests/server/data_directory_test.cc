@@ -93,6 +93,21 @@ TEST_F(DataDirectoryTest, RewritesALostIdentityOnlyWithTheStoredAddress) {
   EXPECT_NO_THROW(VerifyIdentity(directory.path(), identity));
 }
 
+TEST_F(DataDirectoryTest, RefusesALaterProtocolVersionInTheIdentityOrInTheMap) {
+  const uint32_t version = GetSupportedProtocols().max_version + 1;
+  const std::string message = fmt::format("has protocol version {}, but this program", version);
+  VerifyIdentity(directory.path(), {identity.cluster_name, identity.address, version});
+  ChangeAddress(directory.path(), "host2:7000");
+  ExpectRefusal({"east", "host2:7000"}, message);
+
+  std::filesystem::remove(directory.path() / "identity");
+  Membership membership;
+  membership.placement.set_protocol_version(version);
+  WriteMembership(*OpenPosixFileSystem(directory.path() / "gateway"), membership);
+  ExpectRefusal(identity, message);
+  EXPECT_FALSE(std::filesystem::exists(directory.path() / "identity"));
+}
+
 // A directory in place of a file makes its reads fail.
 TEST_F(DataDirectoryTest, UnreadableFilesCountAsDamaged) {
   const auto files = OpenPosixFileSystem(directory.path());

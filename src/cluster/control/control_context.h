@@ -116,6 +116,7 @@ struct ControlContext {
   LogBounds bounds;
   wire::LogMembers members;
   uint64_t log_placement_revision = 0;
+  uint32_t active_protocol_version = 0;  // Of this node; it can be ahead of the placement's.
 
   std::vector<ControlAction> actions;  // To be performed in this order.
 };

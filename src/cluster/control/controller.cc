@@ -33,6 +33,7 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& node_context)
 ControlProtocol& Controller::StartEvent() {
   context_.now = rpc_.runtime().GetTime();
   context_.placement = node_context_.map.GetPlacement();
+  context_.active_protocol_version = node_context_.map.protocol().active_version();
   context_.has_leader = node_context_.witness.HasLeader(context_.now);
   context_.is_serving_leader = log_.IsServingLeader();
   context_.status = log_.GetStatus();

@@ -1,6 +1,7 @@
 #include "cluster/control/founder_table.h"
 
 #include "cluster/topology/map_planner.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -88,7 +89,7 @@ Result<wire::Placement> FounderTable::CreatePlacement(uint32_t request_id) const
   *placement.mutable_settings() = plan_.settings();
   for (const auto& [key, founder] : founders_) *placement.add_nodes() = founder.request.node();
   InitializePlacement(placement);
-  return placement;
+  return FinalizeUpgrade(placement, FindHighestCommonProtocol(placement));
 } catch (const InputError& error) {
   return Error{wire::INVALID_ARGUMENT,
                fmt::format("{}; restart nodes with another --role", error.what())};

@@ -3,6 +3,7 @@
 #include "cluster/history/census.h"
 #include "cluster/member/reports.h"
 #include "cluster/topology/placement.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "io/logging.h"
 #include "raft/members.h"
 
@@ -209,6 +210,12 @@ void MembershipAgent::HandleMessage(const Caller& caller, const wire::Membership
                                          {wire::UNAVAILABLE,
                                           "the cluster has been recovered without it; --seeds must "
                                           "name a node of the recovered cluster"});
+  }
+  // A member finds the version in the stamp of the reply.
+  if (const auto cause = DescribeUnsupportedProtocol(
+          "the cluster", context_.map.protocol().active_version(), GetProtocols(request.node()));
+      cause && !request.has_cluster_id()) {
+    return service_.rpc().ReplyWithError(caller, {wire::INVALID_ARGUMENT, *cause});
   }
   if (!ReserveMapBandwidth(request))
     return service_.rpc().Reply(caller, CreateReply(context_.witness));

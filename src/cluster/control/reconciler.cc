@@ -4,6 +4,7 @@
 #include "cluster/control/replica_condition.h"
 #include "cluster/member/reports.h"
 #include "cluster/topology/node_admin.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "cluster/topology/slot_resizer.h"
 #include "graph/check.h"
 #include "raft/members.h"
@@ -107,12 +108,17 @@ void Reconciler::Reconcile() {
     witnesses_.RecordStoredRemovals(placement);
   }
   RecordLogMembers(next, context_.members);
+  // A recovery can lose the map that raised the version, whose formats some nodes already use.
+  RaiseProtocolVersion(next, context_.active_protocol_version);
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
     // A delayed request may be that of a node which has joined and left since.
     const bool is_removed = request.has_cluster_id()
                                 ? !FindNode(placement, request.node().id())
                                 : request.placement_revision() < placement.last_removal_revision();
-    if (!is_removed) AdmitNode(next, request.node());
+    // The same request may predate the finalization of an upgrade.
+    if (!is_removed && GetProtocols(request.node()).Contains(GetProtocolVersion(next))) {
+      AdmitNode(next, request.node());
+    }
   }
   // A plan reads each condition dozens of times, which at 4,096 slots would delay the heartbeats.
   const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition_);

@@ -5,6 +5,7 @@
 #include "cluster/control/founder_table.h"
 #include "cluster/control/health_prober.h"
 #include "cluster/topology/placement.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "io/logging.h"
 #include "io/map_result.h"
 #include "io/struct_codec.h"
@@ -223,6 +224,12 @@ void Gateway::GetEndpoints(Callback<ClusterEndpoints> callback) {
 std::optional<Error> Gateway::CheckCatchUp() {
   if (!membership_.store().HasStoredMap()) {
     return MakeCatchUpError(ServiceKind::kGateway, node(), "it has not stored the cluster map");
+  }
+  // The finalization of an upgrade relies on that entry.
+  if (const wire::NodeInfo* entry = FindNode(placement(), node());
+      entry != nullptr && GetProtocols(*entry) != protocol().supported()) {
+    return MakeCatchUpError(ServiceKind::kGateway, node(),
+                            "the cluster map has the protocol versions of its previous program");
   }
   for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
     if (const auto remaining_work = status_.GetRemainingWork(kind)) {

@@ -124,11 +124,12 @@ void ForwardTransfer(ServiceContext& service, const wire::BackupRequest::Transfe
 }  // namespace
 
 void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::BackupReply> callback) {
-  callback = [callback, cluster_id = witness().cluster_id(),
+  callback = [this, callback, cluster_id = witness().cluster_id(),
               generation_id = witness().generation_id()](Result<wire::BackupReply> reply) {
     if (reply) {
       reply->set_cluster_id(cluster_id);
       reply->set_generation_id(generation_id);
+      reply->set_protocol_version(protocol().active_version());
     }
     callback(std::move(reply));
   };

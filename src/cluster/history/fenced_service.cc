@@ -9,10 +9,12 @@ constexpr Duration kResetPollInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-FencedService::FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
-                             NodeStatusStore& status, bool holds_replicas, Factory create_service)
+FencedService::FencedService(Runtime& runtime, Witness& witness, ProtocolState& protocol,
+                             FailureMonitor& failure_monitor, NodeStatusStore& status,
+                             bool holds_replicas, Factory create_service)
     : runtime_(runtime),
       witness_(witness),
+      protocol_(protocol),
       failure_monitor_(failure_monitor),
       status_(status),
       holds_replicas_(holds_replicas),
@@ -46,6 +48,9 @@ void FencedService::Send(Address destination, wire::Message message) {
     wire::HistoryStamp& stamp = *message.mutable_stamp();
     stamp.Clear();
     witness_.FillStamp(stamp);
+    if (const uint32_t version = protocol_.active_version(); version > kFirstNegotiatedProtocol) {
+      stamp.set_protocol_version(version);
+    }
     if (destination.node >= kFirstAliasId) stamp.set_cluster_id(witness_.cluster_id());
   }
   // After FillStamp, so that no state from before a reset gets a stamp from after it.
@@ -73,7 +78,9 @@ bool FencedService::CheckStamp(Address sender, const wire::HistoryStamp& stamp) 
   if (stamp.is_superseded()) status_.RecordSupersededPeer(sender.node, GetTime());
   const StampMatch match = witness_.RecordStamp(stamp);
   if (match != StampMatch::kCurrent) SendHistory(sender, match == StampMatch::kUnknown);
-  return match != StampMatch::kUnknown;
+  if (match == StampMatch::kUnknown) return false;
+  protocol_.RaiseVersion(stamp.protocol_version());
+  return true;
 }
 
 void FencedService::HandleExchange(Address sender, const wire::HistoryExchange& exchange) {

@@ -4,10 +4,13 @@
 // extends the Witness before the service sees the message. So a node has evidence of everything
 // that it has been told. A message with an unknown stamp is dropped, and the two nodes exchange
 // their histories. That includes every message of another generation.
+//
+// The stamp also has the sender's active protocol version, to which it raises the receiver's.
 #pragma once
 
 #include "cluster/topology/node_status.h"
 #include "io/lifetime.h"
+#include "io/protocol_version.h"
 #include "log/witness.h"
 #include "rpc/failure_monitor.h"
 
@@ -20,8 +23,9 @@ class FencedService : public Service, private Runtime {
 
   // With `holds_replicas`, the service is destroyed at each reset of the Witness, and is created
   // again unless the Witness is stopped.
-  FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
-                NodeStatusStore& status, bool holds_replicas, Factory create_service);
+  FencedService(Runtime& runtime, Witness& witness, ProtocolState& protocol,
+                FailureMonitor& failure_monitor, NodeStatusStore& status, bool holds_replicas,
+                Factory create_service);
 
   void HandleMessage(Address last_hop, wire::Message message) override;
 
@@ -63,6 +67,7 @@ class FencedService : public Service, private Runtime {
 
   Runtime& runtime_;
   Witness& witness_;
+  ProtocolState& protocol_;
   FailureMonitor& failure_monitor_;  // Routes all messages.
   NodeStatusStore& status_;
   const bool holds_replicas_;

@@ -7,6 +7,7 @@
 #include "cluster/topology/config.h"
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
+#include "io/protocol_version.h"
 #include "log/witness.h"
 #include "raft/members.h"
 #include "rpc/failure_monitor.h"
@@ -16,14 +17,18 @@ namespace spantree {
 // The newest placement that any service of the node has received. Its revision never decreases.
 class ClusterMap {
  public:
-  explicit ClusterMap(wire::Placement placement)
-      : placement_(std::make_shared<const wire::Placement>(std::move(placement))) {}
+  // Both this and Update raise `protocol` to the version of the placement, and throw as that does.
+  explicit ClusterMap(wire::Placement placement,
+                      std::shared_ptr<ProtocolState> protocol = std::make_shared<ProtocolState>());
 
   std::shared_ptr<const wire::Placement> GetPlacement() const;
   // Ignores a `placement` that is not newer. Tells `runtime` the addresses of the new nodes.
   void Update(Runtime& runtime, const wire::Placement& placement);
+  // Its active version can be ahead of the placement's.
+  ProtocolState& protocol() const { return *protocol_; }
 
  private:
+  const std::shared_ptr<ProtocolState> protocol_;
   mutable std::mutex mutex_;
   std::shared_ptr<const wire::Placement> placement_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/topology/protocol_upgrade.h"
 #include "raft/members.h"
 
 namespace spantree {
@@ -70,6 +71,9 @@ bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& hea
 Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
                                           const wire::AdminRequest& request,
                                           const ClusterHealth& health) {
+  if (request.action() == wire::AdminRequest::FINALIZE_UPGRADE) {
+    return FinalizeUpgrade(placement, request.protocol_version());
+  }
   for (const NodeId node : request.nodes()) {
     const bool was_member = node < placement.next_node_id();
     if (FindNode(placement, node) ||
@@ -120,6 +124,7 @@ wire::NodeList ListNodes(const wire::Placement& placement, const ClusterHealth& 
   }
   wire::NodeList list;
   list.set_revision(placement.revision());
+  list.set_protocol_version(GetProtocolVersion(placement));
   *list.mutable_removed_nodes() = placement.removed_nodes();
   list.set_is_settled(IsClusterSettled(placement, health));
   for (const wire::NodeInfo& node : placement.nodes()) {

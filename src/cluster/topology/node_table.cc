@@ -64,6 +64,8 @@ void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target) {
   target.set_core_count(source.core_count());
   target.set_memory_bytes(source.memory_bytes());
   target.set_software_version(source.software_version());
+  target.set_min_protocol_version(source.min_protocol_version());
+  target.set_max_protocol_version(source.max_protocol_version());
 }
 
 const wire::NodeInfo* FindNodeByAddress(const wire::Placement& placement,

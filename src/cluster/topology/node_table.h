@@ -40,7 +40,7 @@ std::vector<std::string> GetRoleNames(const NodeRoles& roles);
 
 NodeRoles GetRoles(const wire::NodeInfo& node);
 void SetRoles(wire::NodeInfo& node, const NodeRoles& roles);
-// Copies what may change when a node restarts: the URL, the zone, the size and the version.
+// Copies what may change when a node restarts: the URL, the zone, the size and the versions.
 void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target);
 
 // Null if the table has no such node. O(log nodes).

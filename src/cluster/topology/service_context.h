@@ -32,6 +32,7 @@ class ServiceContext {
   const Timeouts& timeouts() const { return options().timeouts; }
   FailureMonitor& failure_monitor() const { return node_context_.failure_monitor; }
   const Witness& witness() const { return node_context_.witness; }
+  const ProtocolState& protocol() const { return node_context_.map.protocol(); }
   // Returns a history that contains this service's state, or nullopt if the node has left that.
   std::optional<wire::History> GetOwnHistory() const;
 
