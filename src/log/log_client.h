@@ -65,6 +65,7 @@ struct LogBounds {
   // As in wire::FirstReleaseRecovery.
   Epoch first_release_recovery_epoch;
   Version first_release_recovery_version;
+  uint64_t placement_revision = 0;  // From ReadBounds only: that of the committed map.
 };
 
 // A delta payload that a reader has already, so that the log need not send it.

@@ -18,7 +18,8 @@ inline LogBounds DecodeBounds(const wire::LogBounds& bounds) {
           Epoch(bounds.base_epoch()),
           LostVersions(bounds.lost_versions()),
           Epoch(bounds.first_release_recovery().epoch()),
-          Version(bounds.first_release_recovery().version())};
+          Version(bounds.first_release_recovery().version()),
+          bounds.placement_revision()};
 }
 
 inline wire::Message MakeHintMessage(const wire::LeaderHint& hint) {

@@ -76,6 +76,7 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
     const Version gap_end = GetGapEnd(bounds.lost_versions());
     bounds.set_observable_version(
         std::max({min_observable_version_, GetAcknowledgedVersion(committed), gap_end}).value);
+    bounds.set_placement_revision(committed.placement().revision());
     return message;
   });
 }

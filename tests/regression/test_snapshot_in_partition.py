@@ -1,10 +1,8 @@
 """A node that cannot reach the replicas of a snapshot must not report it as expired."""
 
 from fault_cluster import make_put, poll_until, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 
-@mark_known_issue("two negative replies count as an expiry", is_strict=False)
 def test_live_snapshot_is_not_expired_at_restarted_replicas_in_a_minority(make_cluster):
     cluster = make_cluster(7, ["--cells", "4"])
     cluster.start_and_wait(cluster.members)
@@ -23,4 +21,4 @@ def test_live_snapshot_is_not_expired_at_restarted_replicas_in_a_minority(make_c
 
     assert cluster.fetch_json(majority[0], target)["version"] == version
     is_expired = poll_until(lambda: cluster.send_request(minority[0], target)[0] == 410, 3)
-    check_promise(not is_expired, f"the snapshot of version={version} got 410")
+    assert not is_expired, f"the snapshot of version={version} got 410"

@@ -165,6 +165,45 @@ TEST(TreeSnapshotTest, IsolatedNodeAnswersOnlyFromItsOwnSnapshots) {
   EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(1, {Action::kRenew, version})), wire::UNAVAILABLE);
 }
 
+TEST(TreeSnapshotTest, IsNotExpiredWhileItsOnlyHolderIsIsolated) {
+  SnapshotScenario scenario;
+  const Version version = scenario.CreateSnapshot().version;
+  scenario.CommitRandomRequests(5);
+  scenario.IsolateNode(1);
+  for (const NodeId node : {2, 3}) scenario.GetMachine(node).Crash();
+  for (const NodeId node : {2, 3}) scenario.GetMachine(node).Start();
+  scenario.world().RunFor(5s);
+  EXPECT_EQ(scenario.CheckSnapshot(0, version), wire::UNAVAILABLE);
+  for (const Action action : {Action::kRenew, Action::kRelease})
+    EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {action, version})), wire::UNAVAILABLE);
+  scenario.world().network().Heal();
+  EXPECT_EQ(scenario.CheckSnapshotWithRetries(0, version), std::nullopt);
+}
+
+TEST(TreeSnapshotTest, IsNotExpiredAtANodeWhoseMapListsOnlyFormerReplicas) {
+  SnapshotScenario scenario;
+  for (int count = 0; count < 3; ++count) scenario.AddNode(NodeRoles{.forest = true});
+  scenario.WaitUntilSettled();
+  const std::vector<NodeId> former_replicas{1, 2, 3};
+  scenario.world().network().Partition(former_replicas, std::vector<NodeId>{0, 4, 5, 6, 7});
+  scenario.world().RunFor(120s);
+  const Version version = scenario.CreateSnapshot().version;
+  EXPECT_EQ(scenario.CheckSnapshot(1, version), wire::UNAVAILABLE);
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(1, {Action::kRenew, version})), wire::UNAVAILABLE);
+}
+
+TEST(TreeSnapshotTest, ExpiresWhileOneReplicaIsDown) {
+  SnapshotScenario scenario;
+  scenario.CommitRandomRequests(5);
+  const Version version = scenario.CreateSnapshot(2s).version;
+  scenario.GetMachine(1).Crash();
+  scenario.world().RunFor(5s);
+  EXPECT_EQ(scenario.CheckSnapshot(0, version), wire::SNAPSHOT_EXPIRED);
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {Action::kRenew, version})),
+            wire::SNAPSHOT_EXPIRED);
+  EXPECT_THAT(GetValue(scenario.CallSnapshots(0, {Action::kRelease, version})), testing::IsEmpty());
+}
+
 TEST(TreeSnapshotTest, ReplicaLearnsOfARenewalThatItHasMissed) {
   SnapshotScenario scenario;
   const Version version = scenario.CreateSnapshot(10s).version;

@@ -4,7 +4,6 @@
 
 #include "cluster/codec/query_codec.h"
 #include "cluster/codec/slot_query.h"
-#include "cluster/gateway/tree_snapshot_client.h"
 #include "cluster/topology/placement.h"
 #include "graph/analysis.h"
 
@@ -112,13 +111,8 @@ ReplyAction ForestRouter::ReviewReply(const std::shared_ptr<OpenRead>& read, Nod
 // Each replica has its own history of changes and no-ops, and its own snapshots. One that has
 // stopped serving will not return with them, but one that this node cannot reach may have them.
 std::optional<NodeId> ForestRouter::FindPossibleSource(const OpenRead& read) const {
-  // A node that has restarted in a partition knows of no serving replica.
-  const bool needs_reply =
-      read.truncation->code == wire::SNAPSHOT_EXPIRED &&
-      read.truncated_nodes.size() < GetSnapshotReadQuorum(service_.placement());
   for (const NodeId node : ListForests()) {
-    if ((needs_reply || service_.IsForestServing(node)) && !read.truncated_nodes.contains(node))
-      return node;
+    if (service_.IsForestServing(node) && !read.truncated_nodes.contains(node)) return node;
   }
   return std::nullopt;
 }

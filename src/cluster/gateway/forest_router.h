@@ -20,7 +20,7 @@ class ForestRouter {
       : service_(service), published_view_(published_view) {}
 
   // Tries the replicas in turn until one answers or the read times out. The gateway received the
-  // read at `arrival_time`.
+  // read at `arrival_time`. SNAPSHOT_EXPIRED holds only for the replicas that were tried.
   void Read(wire::ForestRequest request, TimePoint arrival_time, Callback<ForestReply> callback);
   // Tries only `node`, once. `timeout` is that of Rpc::Call.
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,

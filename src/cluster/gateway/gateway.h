@@ -68,6 +68,8 @@ class Gateway : public Member, public Api {
   void ResolveMinVersion(std::optional<Version> local_version, Callback<Version> callback);
   // Answers from this node's view if that is immediate, and otherwise through the router.
   void ReadForest(wire::ForestRequest request, ReadPoint point, Callback<ForestReply> callback);
+  // Fails `callback` of a read whose replicas lacked a snapshot at one of `versions`.
+  void ExplainMissingSnapshot(std::vector<Version> versions, const Callback<ForestReply>& callback);
 
   void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
   // Returns an error until this process has stored its map and loaded its forest and slot replicas.

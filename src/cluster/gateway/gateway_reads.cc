@@ -71,8 +71,28 @@ void Gateway::ReadForest(wire::ForestRequest request, ReadPoint point,
         }
         request.set_min_version(version->value);
         request.set_is_at_snapshot(point.is_snapshot);
-        router_.Read(std::move(request), arrival_time, std::move(callback));
+        std::vector<Version> snapshot_versions;
+        if (point.is_snapshot) snapshot_versions.push_back(*version);
+        if (request.export_cursor().has_diff_from_version())
+          snapshot_versions.emplace_back(request.export_cursor().diff_from_version());
+        router_.Read(
+            std::move(request), arrival_time,
+            [this, snapshot_versions, callback = std::move(callback)](Result<ForestReply> reply) {
+              if (reply || reply.error().code != wire::SNAPSHOT_EXPIRED)
+                return callback(std::move(reply));
+              ExplainMissingSnapshot(snapshot_versions, callback);
+            });
       });
+}
+
+void Gateway::ExplainMissingSnapshot(std::vector<Version> versions,
+                                     const Callback<ForestReply>& callback) {
+  const Version version = versions.back();
+  versions.pop_back();
+  snapshots_.ExplainAbsence(version, std::nullopt, [this, versions, callback](Error error) {
+    if (error.code == wire::SNAPSHOT_EXPIRED || versions.empty()) return callback(std::move(error));
+    ExplainMissingSnapshot(versions, callback);
+  });
 }
 
 void Gateway::AnswerQueries(std::vector<Query> queries, ReadPoint point,

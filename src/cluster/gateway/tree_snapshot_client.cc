@@ -30,6 +30,7 @@ class ReplyCollector {
     if (awaited_nodes_.erase(node) == 0) return;
     if (reply) {
       ++success_count_;
+      if (reply->cluster().tree_snapshot_reply().precedes_version()) ++preceding_count_;
       for (const auto& snapshot : reply->cluster().tree_snapshot_reply().snapshots())
         AddSnapshot(snapshot);
     } else if (error_.code == wire::UNAVAILABLE) {
@@ -48,7 +49,9 @@ class ReplyCollector {
   }
 
   Result<Snapshots> GetResult() const {
-    if (success_count_ < quorum_) {
+    // Two replicas have received each snapshot, so FIND may miss one if no other has restarted.
+    const bool has_missed_no_snapshot = preceding_count_ > 0 && preceding_count_ + 1 >= quorum_;
+    if (success_count_ < quorum_ && !has_missed_no_snapshot) {
       return Error{error_.code,
                    fmt::format("the request needs {} forest replicas, and succeeded on {}: {}",
                                quorum_, success_count_, error_.message)};
@@ -61,6 +64,7 @@ class ReplyCollector {
   Callback<Snapshots> callback_;
   std::map<NodeId, std::unique_ptr<NodeWatch>> awaited_nodes_;
   size_t success_count_ = 0;
+  size_t preceding_count_ = 0;  // Of the replies with precedes_version.
   std::map<std::pair<uint64_t, uint64_t>, SnapshotInfo> snapshots_;  // By version and id.
   Error error_{wire::UNAVAILABLE};  // Any other code is more specific, and is kept.
 };
@@ -84,8 +88,8 @@ Error MakeAmbiguityError(const Snapshots& snapshots) {
 
 }  // namespace
 
-size_t GetSnapshotReadQuorum(const wire::Placement& placement) {
-  return std::clamp(placement.forest().nodes_size() - 1, 1, 2);
+size_t TreeSnapshotClient::GetReadQuorum() const {
+  return std::clamp(service_.placement().forest().nodes_size() - 1, 1, 2);
 }
 
 size_t TreeSnapshotClient::GetWriteQuorum() const {
@@ -104,6 +108,46 @@ void TreeSnapshotClient::Call(const SnapshotCall& call, Callback<Snapshots> call
     case SnapshotCall::Action::kRelease:
       return ReleaseSnapshot(call, std::move(callback));
   }
+}
+
+void TreeSnapshotClient::ExplainAbsence(Version version, std::optional<uint64_t> snapshot_id,
+                                        const std::function<void(Error)>& callback) {
+  const auto report_result = [=](std::optional<std::string> obstacle) {
+    if (obstacle) {
+      return callback({wire::UNAVAILABLE,
+                       fmt::format("the forest replicas that answered have no snapshot at version "
+                                   "{}, but another may hold it: {}",
+                                   version, *obstacle)});
+    }
+    Error error = MakeSnapshotExpiredError(version);
+    if (snapshot_id)
+      error.message = fmt::format("with snapshot_id {}, {}", *snapshot_id, error.message);
+    callback(std::move(error));
+  };
+  ProveAbsence(EncodeSnapshot(version, snapshot_id.value_or(0), {}),
+               service_.runtime().GetTime() + kMaxReadWait, report_result);
+}
+
+// The proof needs the current map, since the forest may have moved while this node was cut off.
+void TreeSnapshotClient::ProveAbsence(const wire::TreeSnapshot& snapshot, TimePoint deadline,
+                                      const ProofCallback& callback) {
+  const auto retry = [=, this](const char* obstacle) {
+    if (service_.runtime().GetTime() >= deadline) return callback(obstacle);
+    service_.runtime().Schedule(service_.timeouts().probe_interval,
+                                [=, this] { ProveAbsence(snapshot, deadline, callback); });
+  };
+  const auto check_replies = [retry, callback](const Result<Snapshots>& snapshots) {
+    if (!snapshots) return callback(snapshots.error().message);
+    // The replicas apply an expiry or a release at slightly different times.
+    snapshots->empty() ? callback(std::nullopt) : retry("it is being copied between replicas");
+  };
+  service_.log().ReadBounds([=, this](const Result<LogBounds>& bounds) {
+    if (!bounds) return callback(bounds.error().message);
+    if (service_.placement().revision() < bounds->placement_revision)
+      return retry("the map of this node is outdated");
+    CallReplicas(Request::FIND, snapshot, service_.placement().forest().nodes_size(),
+                 check_replies);
+  });
 }
 
 void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
@@ -138,12 +182,9 @@ void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
 }
 
 void TreeSnapshotClient::RenewSnapshots(const SnapshotCall& call, Callback<Snapshots> callback) {
-  const auto check_result = [call, callback = std::move(callback)](Result<Snapshots> result) {
+  const auto check_result = [this, call, callback = std::move(callback)](Result<Snapshots> result) {
     if (!result || !result->empty()) return callback(std::move(result));
-    Error error = MakeSnapshotExpiredError(call.version);
-    if (call.snapshot_id)
-      error.message = fmt::format("with snapshot_id {}, {}", *call.snapshot_id, error.message);
-    callback(std::move(error));
+    ExplainAbsence(call.version, call.snapshot_id, callback);
   };
   CallReplicas(Request::RENEW, EncodeSnapshot(call.version, call.snapshot_id.value_or(0), call.ttl),
                GetReadQuorum(), check_result);
@@ -156,7 +197,11 @@ void TreeSnapshotClient::ReleaseSnapshot(const SnapshotCall& call, Callback<Snap
       return snapshot.version != call.version ||
              snapshot.snapshot_id != call.snapshot_id.value_or(snapshot.snapshot_id);
     });
-    if (list->empty()) return callback(std::move(list));
+    if (list->empty()) {
+      return ExplainAbsence(call.version, call.snapshot_id, [callback](Error error) {
+        error.code == wire::SNAPSHOT_EXPIRED ? callback(Snapshots()) : callback(std::move(error));
+      });
+    }
     if (list->size() > 1) return callback(MakeAmbiguityError(*list));
     CallReplicas(Request::RELEASE, EncodeSnapshot(call.version, list->front().snapshot_id, {}),
                  GetReadQuorum(), callback);

@@ -7,9 +7,6 @@
 
 namespace spantree {
 
-// A snapshot exists only if a replica among any this many, of up to three, holds it.
-size_t GetSnapshotReadQuorum(const wire::Placement& placement);
-
 class TreeSnapshotClient {
  public:
   using Snapshots = std::vector<SnapshotInfo>;
@@ -18,8 +15,17 @@ class TreeSnapshotClient {
 
   // As Api::CallSnapshots.
   void Call(const SnapshotCall& call, Callback<Snapshots> callback);
+  // Explains why some replicas lack a snapshot. The error is SNAPSHOT_EXPIRED only if it is proved
+  // that no snapshot has `version` and `snapshot_id`, and otherwise UNAVAILABLE.
+  void ExplainAbsence(Version version, std::optional<uint64_t> snapshot_id,
+                      const std::function<void(Error)>& callback);
 
  private:
+  // Receives nullopt after a proof, and otherwise what has prevented it.
+  using ProofCallback = std::function<void(std::optional<std::string>)>;
+
+  void ProveAbsence(const wire::TreeSnapshot& snapshot, TimePoint deadline,
+                    const ProofCallback& callback);
   // Retries until `deadline` while too few replicas can pin one version.
   void CreateSnapshot(Duration ttl, TimePoint deadline, Callback<Snapshots> callback);
   void PinSnapshot(wire::TreeSnapshot snapshot, const Callback<Snapshots>& callback);
@@ -29,7 +35,8 @@ class TreeSnapshotClient {
   // with the union of their snapshots.
   void CallReplicas(wire::TreeSnapshotRequest::Action action, const wire::TreeSnapshot& snapshot,
                     size_t quorum, Callback<Snapshots> callback);
-  size_t GetReadQuorum() const { return GetSnapshotReadQuorum(service_.placement()); }
+  // The replicas that must answer a listing, a renewal or a release.
+  size_t GetReadQuorum() const;
   // The replicas that hold a new snapshot, so that it survives the loss of one.
   size_t GetWriteQuorum() const;
 

@@ -44,6 +44,8 @@ void TreeSnapshotServer::HandleRequest(const Caller& caller,
       return RenewSnapshots(caller, snapshot);
     case wire::TreeSnapshotRequest::RELEASE:
       return ReleaseSnapshot(caller, snapshot.snapshot_id());
+    case wire::TreeSnapshotRequest::FIND:
+      return FindSnapshots(caller, snapshot);
     default:
       return ListSnapshots(caller, request);
   }
@@ -101,13 +103,30 @@ std::optional<Error> TreeSnapshotServer::AddSnapshot(const wire::TreeSnapshot& r
   return std::nullopt;
 }
 
+std::vector<uint64_t> TreeSnapshotServer::ListMatchingIds(const wire::TreeSnapshot& request) const {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, snapshot] : table_.snapshots()) {
+    if (snapshot.version == Version(request.version()) &&
+        (request.snapshot_id() == 0 || request.snapshot_id() == id))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+void TreeSnapshotServer::FindSnapshots(const Caller& caller, const wire::TreeSnapshot& request) {
+  const Version version(request.version());
+  wire::ClusterMessage answer;
+  wire::TreeSnapshotReply& reply = *answer.mutable_tree_snapshot_reply();
+  // Unlike other replies, it includes the snapshots that are being copied.
+  for (const uint64_t id : ListMatchingIds(request)) reply.add_snapshots()->set_snapshot_id(id);
+  const PublishedReplica replica = published_view_.GetReplica();
+  reply.set_precedes_version(replica.view && replica.start_bounds->last_version < version);
+  context_.SendAnswer(caller, std::move(answer));
+}
+
 void TreeSnapshotServer::RenewSnapshots(const Caller& caller, const wire::TreeSnapshot& request) {
   const Version version(request.version());
-  std::vector<uint64_t> renewed_ids;
-  for (const auto& [id, snapshot] : table_.snapshots()) {
-    if (snapshot.version == version && (request.snapshot_id() == 0 || request.snapshot_id() == id))
-      renewed_ids.push_back(id);
-  }
+  const std::vector<uint64_t> renewed_ids = ListMatchingIds(request);
   for (const uint64_t id : renewed_ids)
     table_.MergeSnapshot(id, {version, GetTime() + Duration(request.ttl_us())});
   PublishSnapshots();

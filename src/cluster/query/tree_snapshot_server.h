@@ -35,11 +35,14 @@ class TreeSnapshotServer {
   void PinSnapshot(const Caller& caller, const wire::TreeSnapshot& request);
   std::optional<Error> AddSnapshot(const wire::TreeSnapshot& request, const SharedView& view);
   void RenewSnapshots(const Caller& caller, const wire::TreeSnapshot& request);
+  void FindSnapshots(const Caller& caller, const wire::TreeSnapshot& request);
   void ReleaseSnapshot(const Caller& caller, uint64_t snapshot_id);
   void ListSnapshots(const Caller& caller, const wire::TreeSnapshotRequest& request);
   // The snapshots with a view among `snapshot_ids`.
   wire::ClusterMessage EncodeSnapshots(std::span<const uint64_t> snapshot_ids) const;
   std::vector<uint64_t> ListHeldIds() const;
+  // With snapshot_id 0, those of all snapshots at the version of `request`.
+  std::vector<uint64_t> ListMatchingIds(const wire::TreeSnapshot& request) const;
 
   void PollNextReplicas();
   void PollReplica(NodeId node, std::span<const uint64_t> held_ids);
