@@ -4,11 +4,12 @@ import json
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from api_client import open_connection, send_request
 from browser import Browser
-from cluster_processes import run_command, wait_until
+from cluster_processes import copy_as_disk_image, restore_disk_image, run_command, wait_until
 from graph_model import LINK_FIELDS
 from selenium.webdriver.common.keys import Keys
 
@@ -201,6 +202,19 @@ def test_long_ids_and_names_are_not_truncated(start_cluster, browser, window_wid
     assert browser.driver.execute_script(script) == []
 
 
+def test_changes_stay_within_their_section_on_a_phone(start_cluster, browser):
+    cluster = start_cluster(1)
+    browser.driver.set_window_size(390, 1000)
+    open_console(browser, cluster)
+    put_links(cluster, (123456789, 10**12, 10**12 + 1, "1234567.25"))
+    browser.wait_for_text("#change-rows", "123456789")
+    script = """return Array.from(document.querySelectorAll("html, section"))
+        .filter((element) => element.scrollWidth > element.clientWidth).length"""
+    overflow_count = browser.driver.execute_script(script)
+    browser.driver.set_window_size(1280, 1000)
+    assert overflow_count == 0
+
+
 def test_peak_does_not_flatten_a_rate_chart(start_cluster, browser):
     open_console(browser, start_cluster(1))
     script = """const [values] = arguments;
@@ -230,7 +244,7 @@ def test_site_names_are_accepted_and_stay_text(start_cluster, browser):
         browser.click_element(f"button[value={button}]")
         browser.wait_for_text("#answer", "\t".join(names))
     browser.enter_text("#site-a", "<b>unknown</b>\n")
-    browser.wait_for_text("#answer .error", "<b>unknown</b>")
+    browser.wait_for_text("#answer .error", 'No site has the name "<b>unknown</b>"')
     assert browser.read_texts("main img, main b") == []
 
 
@@ -313,6 +327,35 @@ def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, br
     assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) < 10
 
 
+def test_answers_are_cleared_after_the_version_falls(start_cluster, browser, tmp_path):
+    cluster = start_cluster(1)
+    data_directory = Path(cluster.nodes[0]["data_dir"])
+    open_console(browser, cluster)
+    put_links(cluster, (1, 10, 20, 1))
+    cluster.kill_node(0)
+    image = copy_as_disk_image(data_directory, tmp_path / "image")
+    cluster.restart_node(0)
+    put_links(cluster, (2, 20, 30, 70))
+    browser.wait_for_text("#total-cost", "3 sites")
+    browser.enter_text("#link-id", "2\n")
+    browser.wait_for_text("#answer", "Link 2 is in the tree")
+    cluster.kill_node(0)
+    restore_disk_image(image, data_directory)
+    cluster.restart_node(0)
+    browser.wait_for_text("#total-cost", "2 sites")
+    assert browser.read_texts("#answer") == [""]
+    assert "entered\t2" not in browser.read_texts("#change-rows")[0]
+
+
+def test_first_import_has_an_update_rate(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    browser.wait_for_text("#update-rate .value", "0")
+    put_links(cluster, *((index, index, index + 1, 1) for index in range(5000)))
+    browser.wait_for_text("#cluster-summary", "Version 5,000")
+    assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) >= 10
+
+
 def test_restore_is_not_shown_as_an_update_rate(start_cluster, browser, tmp_path):
     source, cluster = start_cluster(1), start_cluster(1)
     put_links(source, (1, 10, 20, 1))
@@ -389,6 +432,14 @@ def test_cancelled_or_revoked_token_is_not_kept_and_values_become_stale(
     browser.wait_for_text("#health", "unknown")
     browser.wait_for_text("#total-cost.stale", "Total cost")
     assert browser.driver.execute_script("return sessionStorage.length") == 0
+
+
+def test_token_above_the_header_limit_is_refused(start_cluster, browser, tmp_path):
+    open_console_with_tokens(start_cluster, browser, tmp_path / "authority")
+    browser.click_element("#token")
+    browser.driver.execute_script("document.execCommand('insertText', false, 'x'.repeat(20000))")
+    browser.click_element("dialog button")
+    browser.wait_for_text("dialog[open]", "refused this token")
 
 
 def test_page_asks_for_a_token(start_cluster, browser, tmp_path):

@@ -12,6 +12,8 @@ const MAX_FRESH_POLL_MS = 2000;
 const NODE_POLL_INTERVAL_MS_PER_SERVICE = 5;
 // A recovery skips 4 million versions per second since the previous one.
 const MIN_VERSION_GAP = 1000000;
+// No cluster stores this many updates per second, so such a rate is the version jump of a restore.
+const MAX_UPDATE_RATE = 100000000;
 
 const costChart = new Chart("total-cost", { startsAtZero: false });
 const updateChart = new Chart("update-rate");
@@ -34,7 +36,6 @@ const measureEpochRate = createRateMeter();
 const measureSwapRate = createRateMeter();
 const measureRepriceRate = createRateMeter();
 let nextNodePollTime = 0;
-let previousVersion = 0;
 let previousTreeVersion = 0;
 
 function setHealth(textContent, tone) {
@@ -43,8 +44,10 @@ function setHealth(textContent, tone) {
 
 // A recovery keeps the cluster's id, but skips versions. The rates are then wrong, and the
 // listed changes and the answer may be lost. A restore, which starts at version 0, loses neither.
-async function reloadIfVersionsWereSkipped(version) {
+// The version falls only if an undetectable copy of an older directory has been put back.
+async function reloadIfVersionsWereLost(version) {
   const fromVersion = previousTreeVersion;
+  if (version < fromVersion) await new Promise(() => location.reload());
   if (fromVersion === 0 || version - fromVersion < MIN_VERSION_GAP) return;
   try {
     const skippedVersion = Math.floor((fromVersion + version) / 2);
@@ -57,7 +60,7 @@ async function reloadIfVersionsWereSkipped(version) {
 
 async function refreshTree() {
   const tree = await fetchJson("v1/tree");
-  await reloadIfVersionsWereSkipped(tree.version);
+  await reloadIfVersionsWereLost(tree.version);
   previousTreeVersion = tree.version;
   const sites = formatCount(tree.site_count, "site");
   const components = formatCount(tree.component_count, "component");
@@ -88,10 +91,8 @@ async function refreshStatus() {
   getElement("cluster-summary").textContent =
     `Version ${formatDecimal(status.visible_version)} · served by node ${status.node}`;
 
-  // A restore jumps from version 0 to its base version, so 0 is no baseline for a later version.
   const growthRate = measureUpdateRate(status.version);
-  const updateRate = previousVersion === 0 && status.version > 0 ? NaN : growthRate;
-  previousVersion = status.version;
+  const updateRate = growthRate > MAX_UPDATE_RATE ? NaN : growthRate;
   const lag = status.version - status.visible_version;
   const duration = updateRate > 0 ? `, about ${Math.round(1000 * lag / updateRate)} ms` : "";
   lagChart.addSample(lag, `updates not yet visible${duration}`);

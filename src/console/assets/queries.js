@@ -43,11 +43,19 @@ async function explainEmptyPath(sites) {
   return { version, text: absenceText || text, links: [] };
 }
 
+// The API's message for an unknown name starts with the parameter, and describes its syntax.
+function explainUnknownName(error, sites) {
+  const site = error.code === "invalid_argument" && sites[error.message.split(" ")[0]];
+  if (!site) throw error;
+  throw new Error(`No site has the name "${site}". Names are case-sensitive.`);
+}
+
 // `describePath` converts a response that has at least one link.
 async function queryPath(route, describePath) {
   const sites = getSites();
   for (;;) {
-    const path = await fetchJson(route, { ...sites, names: true });
+    const path = await fetchJson(route, { ...sites, names: true })
+      .catch((error) => explainUnknownName(error, sites));
     if (path.link || (path.links && path.links.length > 0)) return describePath(path);
     const explanation = await explainEmptyPath(sites);
     if (explanation) return explanation;
