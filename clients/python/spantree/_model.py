@@ -210,12 +210,8 @@ class TreeSummary:
 
 
 @dataclass(slots=True)
-class WhatIf:
-    """The effect that updates would have on the tree at `version`. Links are ordered by id.
-
-    A moved link leaves with its old sites and enters with its new ones. `no_op_indexes` are those
-    of the updates that would delete or reprice an absent link.
-    """
+class TreeComparison:
+    """Links are ordered by id. A moved link leaves with its old sites and enters with the new."""
 
     version: int
     before: TreeSummary
@@ -223,6 +219,15 @@ class WhatIf:
     entered: list[Link]
     left: list[Link]
     repriced: list[RepricedLink]
+
+
+@dataclass(slots=True)
+class WhatIf(TreeComparison):
+    """The effect that updates would have on the tree at `version`.
+
+    `no_op_indexes` are those of the updates that would delete or reprice an absent link.
+    """
+
     no_op_indexes: list[int]
 
 
@@ -236,19 +241,10 @@ class SnapshotInfo(NamedTuple):
 
 
 @dataclass(slots=True)
-class TreeDiff:
-    """The difference from the tree at `from_version` to that at `version`.
-
-    Links are ordered by id. A moved link leaves with its old sites and enters with its new ones.
-    """
+class TreeDiff(TreeComparison):
+    """The difference from the tree at `from_version` to that at `version`."""
 
     from_version: int
-    version: int
-    before: TreeSummary
-    after: TreeSummary
-    entered: list[Link]
-    left: list[Link]
-    repriced: list[RepricedLink]
 
 
 @dataclass(slots=True)

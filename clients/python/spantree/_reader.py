@@ -66,6 +66,13 @@ def make_local_total_request(min_version: int) -> Request:
     return Request("GET", target, may_be_stale=True)
 
 
+def _make_read_request(
+    path: str, parameters: dict[str, object], body: bytes | None, may_be_stale: bool
+) -> Request:
+    target = f"{path}?{urlencode(parameters, quote_via=quote)}"
+    return Request("POST" if body else "GET", target, body, may_be_stale)
+
+
 def convert_sites(site_a: model.Site, site_b: model.Site) -> dict[str, Any]:
     return {"site_a": convert_site("site_a", site_a), "site_b": convert_site("site_b", site_b)}
 
@@ -109,6 +116,16 @@ def _parse_watch_line(line: bytes) -> Any:
         error_type = SpantreeError if error["code"] == "history_truncated" else RetryableError
         raise error_type(error["code"], error["message"])
     return message
+
+
+def _check_snapshot_cluster(snapshot: SnapshotKey, headers: Any) -> None:
+    cluster_id = headers["Spantree-Cluster-Id"]
+    if cluster_id and snapshot.cluster_id not in (None, cluster_id):
+        raise SpantreeError(
+            "snapshot_expired",
+            f"the snapshot is of the cluster with id {snapshot.cluster_id}, but the endpoint now "
+            f"belongs to cluster {cluster_id}",
+        )
 
 
 class Reader:
@@ -335,24 +352,27 @@ class Reader:
         fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
     ) -> tuple[int, Any]:
         """`fetch_answer` returns the headers, the version and the content of a response."""
-        if options.snapshot:
-            return self._read_snapshot(path, parameters, body, options, fetch_answer)
         floor = self.version_floor
         if options.min_version is not None:
             # The node must see the caller's value, which may be lost although the floor is not.
             parameters["min_version"] = min_version = convert_id("min_version", options.min_version)
             floor = max(min_version, floor or 0)
+        state = RetryState(self._timeout_s)
+        if options.snapshot:
+            parameters["at_version"] = options.snapshot.version
+            request = _make_read_request(path, parameters, body, may_be_stale=True)
+            headers, version, content = fetch_answer(request, state)
+            _check_snapshot_cluster(options.snapshot, headers)
+            return version, content
         if options.consistency is not None:
             is_local = options.consistency == "local"
         else:
             is_local = (options.min_version if self._is_linearizable else floor) is not None
-        state = RetryState(self._timeout_s)
         while True:
             if is_local:
                 parameters["consistency"] = "local"
                 parameters.setdefault("min_version", floor or 0)
-            target = f"{path}?{urlencode(parameters, quote_via=quote)}"
-            request = Request("POST" if body else "GET", target, body, is_local)
+            request = _make_read_request(path, parameters, body, may_be_stale=is_local)
             headers, version, content = fetch_answer(request, state)
             if version >= (floor or 0):
                 self.check_cluster(headers)
@@ -365,27 +385,3 @@ class Reader:
             # min_version was lower, or a linearizable read omits the rows of an open bulk run.
             # The floor exceeds this answer's version, so a local read at it loses no guarantee.
             parameters["min_version"], is_local = floor, True
-
-    def _read_snapshot(
-        self,
-        path: str,
-        parameters: dict[str, object],
-        body: bytes | None,
-        options: ReadOptions,
-        fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
-    ) -> tuple[int, Any]:
-        assert options.snapshot
-        parameters["at_version"] = options.snapshot.version
-        if options.min_version is not None:
-            parameters["min_version"] = convert_id("min_version", options.min_version)
-        target = f"{path}?{urlencode(parameters, quote_via=quote)}"
-        request = Request("POST" if body else "GET", target, body, may_be_stale=True)
-        headers, version, content = fetch_answer(request, RetryState(self._timeout_s))
-        cluster_id = headers["Spantree-Cluster-Id"]
-        if cluster_id and options.snapshot.cluster_id not in (None, cluster_id):
-            raise SpantreeError(
-                "snapshot_expired",
-                f"the snapshot is of the cluster with id {options.snapshot.cluster_id}, but the "
-                f"endpoint now belongs to cluster {cluster_id}",
-            )
-        return version, content
