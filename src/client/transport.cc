@@ -6,7 +6,6 @@
 #include "format/fields.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
-#include "graph/update.h"
 
 namespace spantree {
 namespace {
@@ -17,6 +16,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 100ms;
+// Covers several memory reports, since one from during an epoch understates the free memory.
+constexpr Duration kSizeRefusalTimeout = 5s;
 constexpr Duration kTimeoutPerBodyByte = 1us;
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 2s;
@@ -63,6 +64,13 @@ Error ExplainUnsupportedRequest(Error error) {
   return error;
 }
 
+// The other cause of MEMORY_FULL is a full node, which refuses puts until a replica has moved or
+// an operator has added memory. That can take minutes, and smaller requests do not help.
+bool IsSizeRefusal(const Error& error) {
+  return error.code == wire::MEMORY_FULL &&
+         error.message.find("smaller request") != std::string::npos;
+}
+
 Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, size_t request_bytes) {
   if (const std::optional<Error> error = ParseNodeError(response))
     return ExplainUnsupportedRequest(*error);
@@ -82,10 +90,6 @@ Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, siz
 bool IsRetryable(wire::ErrorCode code) {
   return code == wire::OVERLOADED || code == wire::UNAVAILABLE || code == wire::DISK_FULL ||
          code == wire::MEMORY_FULL || code == wire::OUTCOME_UNKNOWN || code == wire::TIMEOUT;
-}
-
-bool IsRetryable(wire::ErrorCode code, size_t update_count) {
-  return IsRetryable(code) && (code != wire::MEMORY_FULL || update_count <= kUpdatesPerBatch);
 }
 
 Transport::Transport(asio::io_context& io_context, ClientOptions options)
@@ -294,7 +298,9 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
   for (RetryState state;;) {
     Result<HttpResponse> response = co_await SendAttempt(request, Routing::kFewestPending, timeout);
     if (response || !IsRetryable(response.error().code)) co_return response;
-    const auto delay = !can_retry || can_retry(state) ? ScheduleRetry(state) : std::nullopt;
+    const auto delay =
+        !can_retry || can_retry(state) ? ScheduleRetry(state, response.error()) : std::nullopt;
+    if (!delay && IsSizeRefusal(response.error())) co_return response;
     if (!delay) co_return Error{wire::UNAVAILABLE, response.error().message};
     asio::steady_timer timer(io_context_, *delay);
     co_await timer.async_wait(asio::use_awaitable);
@@ -326,8 +332,12 @@ asio::awaitable<std::optional<Error>> Transport::CheckVersionGaps() {
   co_return std::nullopt;
 }
 
-std::optional<Duration> Transport::ScheduleRetry(RetryState& state) {
+std::optional<Duration> Transport::ScheduleRetry(RetryState& state, const Error& error) {
   const auto now = Clock::now();
+  if (IsSizeRefusal(error)) {
+    if (!state.first_size_refusal_time) state.first_size_refusal_time = now;
+    if (now - *state.first_size_refusal_time >= kSizeRefusalTimeout) return std::nullopt;
+  }
   if (!state.first_failure_time) state.first_failure_time = now;
   const Duration limit = *options_.has_connected || !std::ranges::all_of(pools_, &Pool::is_tried)
                              ? options_.retry_timeout

@@ -20,11 +20,11 @@ enum class Routing : uint8_t { kFirstEndpoint, kFewestPending };
 struct RetryState {
   std::optional<std::chrono::steady_clock::time_point> first_failure_time;
   Duration delay{};
+  // Of the first error which says that a node lacks the memory for a request of this size.
+  std::optional<std::chrono::steady_clock::time_point> first_size_refusal_time;
 };
 
 bool IsRetryable(wire::ErrorCode code);
-// For a write or a what-if. MEMORY_FULL is final beyond a batch: the node is too small for it.
-bool IsRetryable(wire::ErrorCode code, size_t update_count);
 
 class Transport : public std::enable_shared_from_this<Transport> {
  public:
@@ -39,8 +39,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   boost::asio::awaitable<Result<HttpResponse>> SendWithRetries(
       const HttpRequest& request, Duration timeout, std::function<bool(RetryState&)> can_retry);
 
-  // The delay before the next attempt, or nullopt if the call has to fail.
-  std::optional<Duration> ScheduleRetry(RetryState& state);
+  // The delay before the attempt that follows `error`, or nullopt if the call has to fail.
+  std::optional<Duration> ScheduleRetry(RetryState& state, const Error& error);
   Duration GetAttemptTimeout(size_t body_bytes) const;
   const Endpoint& GetHealthiestEndpoint() const;
 

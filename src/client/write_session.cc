@@ -207,10 +207,10 @@ void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, co
   write.awaits_next_run = error.code == wire::OVERLOADED && write.is_bulk;
   write.may_be_applied |= HasUnknownOutcome(error.code);
   if (failure_ && sequence >= failure_->sequence) return;
-  const bool is_retryable = IsRetryable(error.code, write.update_count);
+  const bool is_retryable = IsRetryable(error.code);
   if (is_retryable && is_retry_scheduled_) return;
 
-  const auto delay = is_retryable ? transport_->ScheduleRetry(retry_state_) : std::nullopt;
+  const auto delay = is_retryable ? transport_->ScheduleRetry(retry_state_, error) : std::nullopt;
   if (!delay) {
     failure_ = Failure{sequence, error};
     return;

@@ -12,6 +12,7 @@ struct WhatIfQuery {
   uint32_t update_count = 0;  // From 1 to kMaxUpdatesPerRequest.
   // As from EncodeUpdates. Only a background lane decodes them.
   std::string encoded_updates;
+  uint64_t gateway_bytes = 0;  // Reserved for it on the node that has received it.
 };
 
 struct WhatIfResult {

@@ -140,9 +140,11 @@ HandlerResult HandleWhatIf(Connection& connection, Request& request) {
     names.AddLines(scenario->site_names);
     return InsertSiteNames(FormatWhatIf(result.what_if), names);
   };
-  HandlerResult answer = AnswerAnalysis(
-      connection, request,
-      WhatIfQuery{scenario->update_count, std::move(scenario->encoded_updates)}, format_body);
+  HandlerResult answer =
+      AnswerAnalysis(connection, request,
+                     WhatIfQuery{scenario->update_count, std::move(scenario->encoded_updates),
+                                 connection.GetReservedMemoryBytes()},
+                     format_body);
   co_return co_await std::move(answer);
 }
 

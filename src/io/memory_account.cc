@@ -74,14 +74,14 @@ MemoryReservation& MemoryReservation::operator=(MemoryReservation&& other) noexc
   return *this;
 }
 
-std::optional<Error> MemoryReservation::TryResize(uint64_t byte_count) {
+std::optional<Error> MemoryReservation::TryResize(uint64_t byte_count, uint64_t related_bytes) {
   if (byte_count <= grant_.byte_count) {
     Shrink(grant_.byte_count - byte_count);
     return std::nullopt;
   }
   const uint64_t added_bytes = byte_count - grant_.byte_count;
   if (TryGrowWithinGuarantee(added_bytes)) return std::nullopt;
-  return TryGrowBeyondGuarantee(added_bytes);
+  return TryGrowBeyondGuarantee(added_bytes, related_bytes);
 }
 
 void MemoryReservation::Release() { Shrink(grant_.byte_count); }
@@ -103,7 +103,8 @@ bool MemoryReservation::TryGrowWithinGuarantee(uint64_t added_bytes) {
   return true;
 }
 
-std::optional<Error> MemoryReservation::TryGrowBeyondGuarantee(uint64_t added_bytes) {
+std::optional<Error> MemoryReservation::TryGrowBeyondGuarantee(uint64_t added_bytes,
+                                                               uint64_t related_bytes) {
   const uint64_t byte_count = grant_.byte_count + added_bytes;
   const uint64_t max_bytes =
       use_ == MemoryUse::kWrite ? account_->limit_bytes() : account_->threshold_bytes();
@@ -129,7 +130,7 @@ std::optional<Error> MemoryReservation::TryGrowBeyondGuarantee(uint64_t added_by
   }
 
   totals().unallocated_bytes -= added_bytes;
-  const uint64_t other_bytes = SubtractOrZero(reserved_bytes, grant_.byte_count);
+  const uint64_t other_bytes = SubtractOrZero(reserved_bytes, grant_.byte_count + related_bytes);
   if (may_overdraw || required_bytes <= max_bytes + other_bytes) {
     return Error{
         wire::OVERLOADED,

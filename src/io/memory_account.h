@@ -98,8 +98,9 @@ class MemoryReservation {
 
   // Shrinking always succeeds, and a refusal has no effect. The error is OVERLOADED if other
   // reservations hold the memory, and MEMORY_FULL if the node is too small or too full without
+  // them. `related_bytes` are in another reservation of the same request, so waiting cannot free
   // them.
-  [[nodiscard]] std::optional<Error> TryResize(uint64_t byte_count);
+  [[nodiscard]] std::optional<Error> TryResize(uint64_t byte_count, uint64_t related_bytes = 0);
   void Release();
   // The bytes reserved so far are resident now. Until this call, they may be counted twice.
   void MarkAllocated();
@@ -116,7 +117,7 @@ class MemoryReservation {
 
   MemoryAccount::UseTotals& totals() const { return account_->totals_[static_cast<size_t>(use_)]; }
   bool TryGrowWithinGuarantee(uint64_t added_bytes);
-  std::optional<Error> TryGrowBeyondGuarantee(uint64_t added_bytes);
+  std::optional<Error> TryGrowBeyondGuarantee(uint64_t added_bytes, uint64_t related_bytes);
   void Shrink(uint64_t removed_bytes);
 
   std::shared_ptr<MemoryAccount> account_;

@@ -72,6 +72,15 @@ TEST_F(MemoryAccountTest, RefusalNamesItsCause) {
   EXPECT_EQ(Resize(second, 500), std::nullopt);
 }
 
+TEST_F(MemoryAccountTest, OtherReservationOfTheSameRequestIsNoOverload) {
+  MemoryReservation body = MakeReservation(MemoryUse::kRead);
+  MemoryReservation computation = MakeReservation(MemoryUse::kQuery);
+  ASSERT_EQ(Resize(body, 500), std::nullopt);
+  EXPECT_EQ(Resize(computation, 500), wire::OVERLOADED);
+  const std::optional<Error> error = computation.TryResize(500 * kMebibyte, body.byte_count());
+  EXPECT_EQ(error.value_or(Error()).code, wire::MEMORY_FULL);
+}
+
 TEST_F(MemoryAccountTest, AllocatedBytesCountOnce) {
   MemoryReservation first = MakeReservation(MemoryUse::kRead);
   MemoryReservation second = MakeReservation(MemoryUse::kRead);

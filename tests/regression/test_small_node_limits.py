@@ -1,10 +1,16 @@
 """Nodes that have too little memory for the graph, or for requests of the default size."""
 
+import time
+
+import pytest
+import spantree
 from cluster_processes import TIMEOUT_S
 from fault_cluster import wait_for_result
 from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 from test_buffer_memory import fill_with_path_graph
+
+LONG_TIMEOUT_S = 2 * TIMEOUT_S  # run_command fails before it expires.
 
 
 def test_puts_are_refused_before_a_serving_forest_replica_is_stopped(make_cluster, tmp_path):
@@ -50,24 +56,33 @@ def test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs(
     check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
 
 
-@mark_known_issue("the command repeats a refused batch instead of dividing it")
-def test_apply_deletes_the_links_of_a_small_full_node(make_cluster, tmp_path):
+def test_batch_that_cannot_fit_fails_long_before_the_timeout(make_cluster, tmp_path):
     rows = (f"delete,{link_id}\n" for link_id in range(100_000))
-    (tmp_path / "deletes.csv").write_text("op,link_id\n" + "".join(rows))
+    (path := tmp_path / "deletes.csv").write_text("op,link_id\n" + "".join(rows))
     cluster = make_cluster(1, ["--memory-limit", "150MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
     fill_with_path_graph(cluster)
 
-    result = cluster.run_command("apply", tmp_path / "deletes.csv", "--timeout", 3)
-    assert result.returncode == 0 or "--batch-rows" in result.stderr, result.stderr
-    check_promise(result.returncode == 0, result.stderr)
+    result = cluster.run_command("apply", path, "--timeout", LONG_TIMEOUT_S)
+    assert result.returncode == 1, result.stderr
+    assert "--batch-rows" in result.stderr and "no row was stored" in result.stderr
+    with spantree.Client(cluster.get_endpoints(), timeout_s=LONG_TIMEOUT_S) as client:
+        start_time = time.monotonic()
+        with pytest.raises(spantree.WriteError, match="memory_full.*smaller request"):
+            client.apply_updates(map(spantree.Delete, range(100_000)))
+        assert time.monotonic() - start_time < TIMEOUT_S
+    result = cluster.run_command("apply", path, "--batch-rows", 10_000)
+    assert result.returncode == 0, result.stderr
 
 
-@mark_known_issue("the what-if's own body counts as the memory of another request", is_strict=False)
-def test_idle_node_says_that_it_is_too_small_for_a_what_if(make_cluster):
+def test_idle_node_says_that_it_is_too_small_for_a_what_if(make_cluster, tmp_path):
+    """The node has the memory for the body or for the computation, but not for both."""
     cluster = make_cluster(1, ["--memory-limit", "1000MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
     body = "op,link_id\n" + "".join(f"delete,{link_id}\n" for link_id in range(1_000_000))
     status, reply = cluster.send_request(0, "/v1/what-if", body, timeout_s=TIMEOUT_S)
-    assert status in (200, 429, 503), reply
-    check_promise(status != 429, reply)
+    assert (status, reply["error"]["code"]) == (503, "memory_full"), reply
+
+    (path := tmp_path / "deletes.csv").write_text(body)
+    result = cluster.run_command("what-if", path, "--timeout", LONG_TIMEOUT_S)
+    assert result.returncode == 1 and "smaller request" in result.stderr, result.stderr

@@ -3,6 +3,7 @@
 import functools
 import http.client
 import json
+import math
 import random
 import ssl
 import threading
@@ -27,6 +28,9 @@ _MAX_ATTEMPT_TIMEOUT_S = 30.0
 _ATTEMPT_TIMEOUT_S_PER_BODY_BYTE = 1e-6
 # Replaces the timeout until any endpoint has accepted a connection.
 _FIRST_CONNECTION_TIMEOUT_S = 3.0
+# Replaces it while a node lacks the memory for a request of this size. It covers several memory
+# reports, since one from during an epoch understates the free memory.
+_SIZE_REFUSAL_TIMEOUT_S = 5.0
 
 
 class Request(NamedTuple):
@@ -57,6 +61,7 @@ class RetryState:
         # The last error response. It explains more than a later connection failure.
         self.refusal: SpantreeError | None = None
         self.untrusted_urls: set[Url] = set()
+        self.size_refusal_deadline = math.inf
 
     def get_remaining_s(self) -> float:
         return self.start_time + self.timeout_s - time.monotonic()
@@ -195,6 +200,13 @@ class Transport:
 
     def wait_before_retry(self, state: RetryState, failure: RetryableError) -> None:
         """Raises a SpantreeError once the timeout has expired."""
+        # A full node also answers memory_full, until a replica moves or an operator adds memory.
+        if failure.code == "memory_full" and "smaller request" in failure.message:
+            now = time.monotonic()
+            if now >= state.size_refusal_deadline:
+                raise SpantreeError(failure.code, failure.message) from None
+            deadline = now + _SIZE_REFUSAL_TIMEOUT_S
+            state.size_refusal_deadline = min(state.size_refusal_deadline, deadline)
         state.failure_count += 1
         delay_s = state.delay_s * random.SystemRandom().uniform(0.5, 1)
         time.sleep(max(0, min(delay_s, state.get_remaining_s())))

@@ -23,6 +23,7 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
   } else if (const auto* what_if = std::get_if<WhatIfQuery>(&query)) {
     request.set_what_if_updates(what_if->encoded_updates);
     request.set_what_if_update_count(what_if->update_count);
+    request.set_what_if_gateway_bytes(what_if->gateway_bytes);
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
     request.set_link_ids(EncodeArray(links->link_ids));
     request.set_needs_tolerance(links->needs_tolerance);
@@ -42,7 +43,8 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
 
 AnalysisQuery DecodeAnalysisQuery(const wire::AnalysisRequest& request) {
   if (request.has_what_if_updates())
-    return WhatIfQuery{request.what_if_update_count(), request.what_if_updates()};
+    return WhatIfQuery{request.what_if_update_count(), request.what_if_updates(),
+                       request.what_if_gateway_bytes()};
   if (request.has_path()) return DecodeStruct<PathQuery>(request.path());
   if (request.has_no_ops()) return DecodeStruct<NoOpsQuery>(request.no_ops());
   if (request.has_subtrees()) {

@@ -89,7 +89,9 @@ std::optional<Error> AnalysisServer::AdmitRequest(PendingRequest& request, size_
   if (request.deadline < context_.runtime.GetTime()) return MakeOverloadError(pending_count);
   const auto* what_if = std::get_if<WhatIfQuery>(&request.query);
   if (what_if == nullptr) return std::nullopt;
-  return request.memory.TryResize(what_if->update_count * kBytesPerWhatIfUpdate);
+  const bool is_gateway_local = request.caller.address.node == context_.runtime.GetAddress().node;
+  return request.memory.TryResize(what_if->update_count * kBytesPerWhatIfUpdate,
+                                  is_gateway_local ? what_if->gateway_bytes : 0);
 }
 
 void AnalysisServer::SendResults(const std::shared_ptr<SnapshotQuery>& query,
