@@ -27,12 +27,25 @@ Two equal nodes of that size peaked at 2,523 to 2,905 MiB.
 It checks its memory between the steps of its replay, and those follow the epochs of the larger node. With requests of 100,000 puts or a bulk run, nodes of 60, 100 and 200 MiB peaked at
 79, 104 and 210 to 228 MiB. A fix must reserve the memory before it reads and applies the records. A node that downloads an oversized checkpoint stays within its limit.
 
-## Open: `apply` repeats a batch that cannot fit
+## `apply` repeated a batch that cannot fit
 
-A full node of 400 MiB takes 72,000 to 86,000 deletes or reprices at once, and the default batch has 100,000. The client retries `memory_full`, which is often temporary,
-for 600 s. A fix must divide the refused batch, and renumber the later requests of its session.
+A full node of 400 MiB takes 72,000 to 86,000 deletes or reprices at once, and the default batch has 100,000. The client retried `memory_full`, which is often temporary,
+for 600 s. Python and what-ifs did the same with a request of any size.
 
-## Open: an idle node calls itself overloaded by a what-if
+| Option | Outcome |
+|---|---|
+| Divide the refused batch | Not built: earlier releases document each batch of 100,000 rows as atomic |
+| Fail at the first refusal | Not built: a report from during an epoch [understates the free memory](bug-write-queue-false-memory-full.md) |
+| A short timeout for every `memory_full` | Not built: an import would no longer wait while an operator adds memory to a full node |
+| A timeout of 5 s if the node asks for a smaller request | Built, in both clients. It replaces the C++ client's rule for writes beyond a batch. The clients recognize the message, which earlier nodes send too. |
 
-A what-if of 1,000,000 updates gets `503 memory_full` at 800 MiB, `429` at 1,000 MiB, and its answer at 1,200 MiB. The account does not know which reservations
-belong to one request, so it takes that of the body for another's.
+**Test.** `test_batch_that_cannot_fit_fails_long_before_the_timeout`.
+
+## An idle node called itself overloaded by a what-if
+
+A what-if of 1,000,000 updates got `503 memory_full` at 800 MiB, `429` at 1,000 MiB, and its answer at 1,200 MiB. The account did not know which reservations
+belong to one request, so it took that of the body for another's.
+
+**Fix.** The what-if carries the size of that reservation to the query service.
+
+**Test.** `test_idle_node_says_that_it_is_too_small_for_a_what_if`.

@@ -23,7 +23,6 @@ The price is that a replica that misses a release answers until it returns. That
 - **Two clients, one version.** On an idle cluster two creations return the same version, so a release by version would end the other client's snapshot. Hence `snapshot_id`.
 - **Expiry times.** Merging the remaining times by their maximum extends a snapshot by each message's delay, or by a pause. So only replies carry times, and they count from the request.
 - **Lost responses.** A retried creation leaves a snapshot that nobody releases. The clients create for 30 s and then renew, which is safe to repeat.
-- **410.** It needs two replicas to deny the snapshot. A node that restarted in a partition would otherwise call it expired.
 - **Copies** export the links and build their canonical tour on one thread, as a forest rebuild does. At 10M sites that took 5.5 s, and at most 0.7 GB; the reservation is 130 bytes per link.
 
 ## Memory
@@ -59,7 +58,23 @@ p99.9 about 10 ms higher at 1M sites and 15 to 55 ms at 5M. The likely cause is 
 At 40M sites with 2.1M changed links, the first takes 7 s and the second 14 s ([all times](../docs/performance.md)). Python took 22 s, of which about 15 s were its own.
 Decoding line by line, so that the JSON objects are freed at once, cut its own part to about 6.5 s for 2.0M links.
 
-## Open: a false expiry
+## The proof of an expiry
 
-`ForestRouter::FindPossibleSource` takes two negative replies for an expiry. That misses the holders if the forest has four or more replicas, or if two of three have restarted.
-A record under faults had 72 such answers in 100,331. `test_snapshot_in_partition.py` is an expected failure.
+The first rule took two negative replies for an expiry. That misses the holders if the forest has four or more replicas, if two of three have restarted, or if
+the forest has moved while the node was cut off. A record under faults had 72 such answers in 100,331. A renewal had the same rule, and a release reported that the snapshot had already ended.
+
+| Rule | Outcome |
+|---|---|
+| All replicas in the node's map deny it | Not enough: in a minority, that map can list only former replicas |
+| The same, with a map that the log has confirmed | Sound, but one dead node of three would turn every 410 into a 503 until it returns |
+| Replicas remember the versions whose snapshots have ended | Not built: a replica can have seen one snapshot end, and have missed another at the same version |
+| A restarted replica denies nothing until it has merged all tables | Not built: it needs a poll of all replicas at each start |
+| The confirmed map, and all replicas deny it, or all but one if they have run since before the version existed | Built. A creation reaches two replicas, so one of those would have had it. |
+
+The proof costs a read index and one call per replica, only for a request that fails anyway. Its first form gave a 503 in a healthy cluster
+(`OldestSnapshotEndsBeforeAPutIsRefused`), so it now waits up to 350 ms for the node's map and for the replicas to agree.
+
+A snapshot that only former replicas hold counts as ended, although they still offer it to the new ones. A list has no proof, because it would then fail
+whenever one node is down and another has restarted.
+
+The tests are `TreeSnapshotTest.IsNotExpired*`, `ExpiresWhileOneReplicaIsDown` and `test_snapshot_in_partition.py`.
