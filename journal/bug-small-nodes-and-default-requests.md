@@ -39,6 +39,8 @@ for 600 s. Python and what-ifs did the same with a request of any size.
 | A short timeout for every `memory_full` | Not built: an import would no longer wait while an operator adds memory to a full node |
 | A timeout of 5 s if the node asks for a smaller request | Built, in both clients. It replaces the C++ client's rule for writes beyond a batch. The clients recognize the message, which earlier nodes send too. |
 
+The first form failed an import beside a dead small node, whose budget counts for 10 s after its last report. That refusal is now a `429`.
+
 **Test.** `test_batch_that_cannot_fit_fails_long_before_the_timeout`.
 
 ## An idle node called itself overloaded by a what-if

@@ -39,6 +39,8 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader
     if (budget.is_losing_replica) return MakeMovingReplicaError(budget.node);
     // The report may include the memory that the epochs of the pending puts will release.
     if (put_count <= budget.put_count + pending_count) return MakePendingPutsError();
+    // The budget of a silent replica expires, and then the same request is accepted.
+    if (!budget.is_serving) return MakePendingPutsError();
     return Error{wire::MEMORY_FULL,
                  fmt::format("the request has {} puts, but node {} has the memory for {} at once; "
                              "give it more memory, or send smaller requests (--batch-rows)",

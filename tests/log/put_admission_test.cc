@@ -33,6 +33,9 @@ TEST_F(PutAdmissionTest, RequestMustFitWithThePendingPuts) {
   EXPECT_EQ(GetRefusal(60), std::nullopt);
   EXPECT_EQ(GetRefusal(61), wire::OVERLOADED);
   EXPECT_EQ(GetRefusal(141), wire::MEMORY_FULL);
+  limit.budgets[0].is_serving = false;
+  EXPECT_EQ(GetRefusal(141), wire::OVERLOADED);
+  limit.budgets[0].is_serving = true;
   limit.budgets[0].is_losing_replica = true;
   EXPECT_EQ(GetRefusal(141), wire::OVERLOADED);
   limit.budgets[0].put_count = 0;
