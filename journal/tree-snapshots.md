@@ -23,6 +23,8 @@ The price is that a replica that misses a release answers until it returns. That
 - **Two clients, one version.** On an idle cluster two creations return the same version, so a release by version would end the other client's snapshot. Hence `snapshot_id`.
 - **Expiry times.** Merging the remaining times by their maximum extends a snapshot by each message's delay, or by a pause. So only replies carry times, and they count from the request.
 - **Lost responses.** A retried creation leaves a snapshot that nobody releases. The clients create for 30 s and then renew, which is safe to repeat.
+- **Failed creations.** The gateway releases what some replicas may have pinned. If one misses that release, the snapshot stays, so the answer is 504 and not 503.
+  A provisional pin with a short time would only move that window to its confirmation.
 - **Copies** export the links and build their canonical tour on one thread, as a forest rebuild does. At 10M sites that took 5.5 s, and at most 0.7 GB; the reservation is 130 bytes per link.
 
 ## Memory

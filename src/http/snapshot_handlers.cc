@@ -33,7 +33,10 @@ SnapshotCall ParseCall(Action action, const Request& request) {
 HandlerResult AnswerCall(Connection& connection, SnapshotCall call) {
   const auto snapshots =
       co_await connection.CallApi<std::vector<SnapshotInfo>>(&Api::CallSnapshots, call);
-  if (!snapshots) co_return MakeErrorResponse(snapshots.error());
+  if (!snapshots) {
+    co_return call.action == Action::kList ? MakeErrorResponse(snapshots.error())
+                                           : MakeWriteErrorResponse(snapshots.error());
+  }
   if (call.action == Action::kList || call.action == Action::kRelease)
     co_return Response{serialize(FormatSnapshots(*snapshots)) + '\n'};
   const SnapshotInfo snapshot = std::ranges::max(*snapshots, {}, &SnapshotInfo::ttl);

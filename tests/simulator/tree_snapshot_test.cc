@@ -103,7 +103,8 @@ TEST(TreeSnapshotTest, SurvivesTheLossOfEachNodeInTurnUnderLoadOnALossyNetwork) 
     for (NodeId node = 1; node < scenario.cluster().GetNodeCount(); ++node) {
       const Version acknowledged_version = scenario.client().floor();
       Result<Snapshots> created = Error{wire::UNAVAILABLE};
-      while (GetErrorCode(created) == wire::UNAVAILABLE)
+      while (GetErrorCode(created) == wire::UNAVAILABLE ||
+             GetErrorCode(created) == wire::OUTCOME_UNKNOWN)
         created = scenario.CallSnapshots(node, {.action = Action::kCreate, .ttl = kMaxSnapshotTtl});
       versions.push_back(GetValue(created).at(0).version);
       EXPECT_GE(versions.back(), acknowledged_version);
@@ -250,6 +251,19 @@ TEST(TreeSnapshotTest, CreationNeedsTwoReplicasAndOtherwiseLeavesNothing) {
   EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {Action::kCreate})), wire::UNAVAILABLE);
   scenario.world().RunFor(5s);
   EXPECT_THAT(scenario.ListSnapshots(), testing::IsEmpty());
+}
+
+TEST(TreeSnapshotTest, CreationHasAnUnknownOutcomeIfAReplicaMayKeepTheSnapshot) {
+  SnapshotScenario scenario;
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const auto action = envelope.message.cluster().forest_request().tree_snapshot().action();
+    const bool is_lost =
+        action == wire::TreeSnapshotRequest::RELEASE ||
+        (action == wire::TreeSnapshotRequest::PIN && envelope.destination.node != 1);
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, {Action::kCreate})), wire::OUTCOME_UNKNOWN);
+  EXPECT_THAT(scenario.ListSnapshots(), testing::Not(testing::IsEmpty()));
 }
 
 TEST(TreeSnapshotTest, OldestSnapshotEndsBeforeAPutIsRefused) {

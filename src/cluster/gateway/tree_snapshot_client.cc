@@ -6,6 +6,7 @@
 
 #include "cluster/codec/query_codec.h"
 #include "cluster/member/published_view.h"
+#include "rpc/balancer.h"
 
 namespace spantree {
 namespace {
@@ -156,12 +157,16 @@ void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
       EncodeSnapshot(Version(0), service_.runtime().GetRandom() | 1, ttl);
   PinSnapshot(snapshot, [=, this, callback = std::move(callback)](Result<Snapshots> result) {
     if (result) return callback(std::move(result));
-    // Some replicas may have pinned it, or may still record views for it.
-    CallReplicas(Request::RELEASE, snapshot, 0, [](const Result<Snapshots>&) {});
-    if (result.error().code != wire::UNAVAILABLE || service_.runtime().GetTime() >= deadline)
-      return callback(std::move(result));
+    const Error error = result.error();
+    const bool may_exist = error.code == wire::OUTCOME_UNKNOWN;
+    if ((error.code != wire::UNAVAILABLE && !may_exist) || service_.runtime().GetTime() >= deadline)
+      return callback(error);
+    // The failure of a later attempt does not make the outcome of this one known.
+    const auto complete = [=](Result<Snapshots> later_result) {
+      later_result || !may_exist ? callback(std::move(later_result)) : callback(error);
+    };
     service_.runtime().Schedule(service_.timeouts().probe_interval,
-                                [=, this] { CreateSnapshot(ttl, deadline, callback); });
+                                [=, this] { CreateSnapshot(ttl, deadline, complete); });
   });
 }
 
@@ -169,14 +174,29 @@ void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
 // has passed it unrecorded.
 void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
                                      const Callback<Snapshots>& callback) {
-  const auto pin_read_index = [this, snapshot, callback](const Result<LogBounds>& bounds) mutable {
-    if (!bounds) return callback(bounds.error());
+  // Some replicas may still record views for it.
+  const auto cancel_preparation = [this, snapshot, callback](const Error& error) {
+    CallReplicas(Request::RELEASE, snapshot, 0, [](const Result<Snapshots>&) {});
+    callback(error);
+  };
+  const auto check_pins = [this, snapshot, callback](Result<Snapshots> pins) {
+    if (pins) return callback(std::move(pins));
+    // A replica that misses the release may have pinned it, and then keeps it until its expiry.
+    CallReplicas(Request::RELEASE, snapshot, service_.placement().forest().nodes_size(),
+                 [callback, error = pins.error()](const Result<Snapshots>& releases) {
+                   callback(releases || error.code != wire::UNAVAILABLE
+                                ? error
+                                : MakeUnknownOutcomeError(error));
+                 });
+  };
+  const auto pin_read_index = [=, this](const Result<LogBounds>& bounds) mutable {
+    if (!bounds) return cancel_preparation(bounds.error());
     snapshot.set_version(bounds->observable_version.value);
-    CallReplicas(Request::PIN, snapshot, GetWriteQuorum(), callback);
+    CallReplicas(Request::PIN, snapshot, GetWriteQuorum(), check_pins);
   };
   CallReplicas(Request::PREPARE, snapshot, GetWriteQuorum(),
-               [this, callback, pin_read_index](const Result<Snapshots>& result) {
-                 if (!result) return callback(result.error());
+               [this, cancel_preparation, pin_read_index](const Result<Snapshots>& result) {
+                 if (!result) return cancel_preparation(result.error());
                  service_.log().ReadBounds(pin_read_index);
                });
 }
