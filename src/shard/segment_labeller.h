@@ -1,24 +1,25 @@
-// Collects the labels of segments block by block, in any order, while the tour changes.
+// Collects the labels of segments while the tour changes: the position of each distinct site, in
+// blocks of any order. Replicas with equal segments have equal blocks.
 #pragma once
 
 #include <vector>
 
+#include "graph/splice.h"
 #include "shard/segment.h"
 
 namespace spantree {
 
 class SegmentLabeller {
  public:
-  // Nothing else may read the labels of `segments`, of which there is at least one. Each block lies
-  // within one segment.
+  // Nothing else may read the labels of `segments`. A block has the sites of `links_per_block`
+  // links without a common site. O(links), on the compute threads.
   SegmentLabeller(std::vector<Segment> segments, size_t links_per_block);
 
   size_t links_per_block() const { return links_per_block_; }
   // At least 1.
-  size_t block_count() const { return blocks_.size(); }
-  bool IsLabelled(size_t block_index) const { return blocks_[block_index].is_labelled; }
-  // The site_a and site_b of each link.
-  std::vector<SiteId> ListSites(size_t block_index) const;
+  size_t block_count() const { return is_labelled_.size(); }
+  bool IsLabelled(size_t block_index) const { return is_labelled_[block_index]; }
+  std::span<const SiteId> ListSites(size_t block_index) const;
 
   // Moves the labels so far to the next epoch.
   void ApplySplice(Splice splice);
@@ -35,17 +36,14 @@ class SegmentLabeller {
     std::vector<Splice> splices;  // To the epoch of the next group, or else the current one.
   };
 
-  struct Block {
-    std::span<const Link> links;
-    Label* labels;
-    bool is_labelled = false;
-  };
-
+  std::span<TourPosition> GetPositions(size_t block_index);
   void MergeLastGroups();
 
-  std::vector<Segment> segments_;
+  std::vector<Segment> segments_;  // Until the end, their labels hold indexes in `sites_`.
   size_t links_per_block_;
-  std::vector<Block> blocks_;
+  UninitializedVector<SiteId> sites_;
+  UninitializedVector<TourPosition> positions_;  // By site.
+  std::vector<bool> is_labelled_;                // By block.
   std::vector<Group> groups_{1};
 };
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "graph/parallel_for.h"
 #include "graph/random_splice.h"
@@ -49,6 +50,29 @@ TEST(SegmentBuilderTest, KeepsTheLastLinkOfEachIdInKeyOrder) {
     EXPECT_TRUE(links == expected) << "seed=" << seed;
   }
   SetComputeThreadCount(1);
+}
+
+// The replicas of a slot exchange blocks by their indexes.
+TEST(SegmentLabellerTest, ListsEachSiteOnceInAnOrderIndependentOfTheThreadCount) {
+  constexpr uint64_t kDistinctSiteCount = 30'000;
+  LinkBlock links;
+  for (uint64_t index = 0; index < 3 * kDistinctSiteCount; ++index) {
+    links.push_back({LinkId(index), SiteId(MixBits(index % kDistinctSiteCount)),
+                     SiteId(MixBits(MixBits(index) % 100)), Cost::FromDecimal(index % 7)});
+  }
+  const auto list_sites = [&](size_t thread_count) {
+    SetComputeThreadCount(thread_count);
+    const SegmentLabeller labeller(BuildUnlabelledParts({links}), /*links_per_block=*/1000);
+    std::vector<SiteId> sites;
+    for (size_t index = 0; index < labeller.block_count(); ++index) {
+      std::ranges::copy(labeller.ListSites(index), std::back_inserter(sites));
+    }
+    return sites;
+  };
+  const std::vector<SiteId> sites = list_sites(8);
+  EXPECT_TRUE(sites == list_sites(1));
+  EXPECT_EQ(sites.size(), kDistinctSiteCount);
+  EXPECT_EQ(std::set(sites.begin(), sites.end()).size(), kDistinctSiteCount);
 }
 
 TEST(SegmentLabellerTest, MovesBlocksOfAnyEpochsToTheLast) {

@@ -140,8 +140,19 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
                   links.GetLinkCount(), slot_.index(), version_);
           listener_.on_run_sorted(version_, links);
         }
-        labeller_ = std::make_shared<SegmentLabeller>(
-            std::move(*parts), service_.options().links_per_checkpoint_block);
+        CreateLabeller(std::move(*parts));
+      });
+}
+
+void SlotLoader::CreateLabeller(std::vector<Segment> parts) {
+  const auto labeller = std::make_shared<std::shared_ptr<SegmentLabeller>>();
+  RunComputeJob(
+      [labeller, parts = std::move(parts),
+       block_size = service_.options().links_per_checkpoint_block]() mutable {
+        *labeller = std::make_shared<SegmentLabeller>(std::move(parts), block_size);
+      },
+      [this, labeller] {
+        labeller_ = std::move(*labeller);
         StartLabelling();
       });
 }

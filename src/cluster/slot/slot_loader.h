@@ -55,6 +55,7 @@ class SlotLoader {
   bool IsPrimary() const;
   // After a bulk run the replicas of a slot label the same links.
   bool SharesLabels() const { return version_ > base_version_ && !empty_checkpoint_version_; }
+  void CreateLabeller(std::vector<Segment> parts);
   void StartLabelling();
   void LabelNextBlock();
   void IndexSegments();
