@@ -109,8 +109,9 @@ void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
     signal_number = signals.WaitForStopSignal(kRemovalPollInterval, address);
   } while (!signal_number);
   server.PrepareForExit();
-  if (signal_number == SIGTERM && server.HandOverLog()) {
-    WriteLogLine(Severity::kInfo, address, "handed over the log");
+  if (signal_number == SIGTERM) {
+    if (server.HandOverLog()) WriteLogLine(Severity::kInfo, address, "handed over the log");
+    server.AnnounceExit();
   }
   server.StoreEvidence();
   // Everything acknowledged is durable, so there is no reason to wait for background work.

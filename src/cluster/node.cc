@@ -88,6 +88,11 @@ bool Node::TransferLeadership() const { return log_->TransferLeadership(); }
 
 bool Node::HandOverToken() const { return log_->HandOverToken(); }
 
+Duration Node::AnnounceExit() {
+  context_.failure_monitor.AnnounceExit();
+  return context_.options.timeouts.GetExitDelay();
+}
+
 std::optional<QueryResults> Node::TryAnswerQueries(std::span<const Query> queries, ReadPoint point,
                                                    TimePoint now) const {
   return TryAnswerLocally(*published_view_, queries, point, now);

@@ -34,6 +34,8 @@ class Node {
   bool TransferLeadership() const;
   // Then call this there until it returns false, so that a reboot does not stop the log.
   bool HandOverToken() const;
+  // Thread-safe. Call it next, and exit after the returned delay.
+  Duration AnnounceExit();
   // Call it on the gateway's thread, until it returns false: `commit_index` is then stored, and a
   // removed node has confirmed its removal to the leader.
   bool StoreEvidence(uint64_t commit_index) const;

@@ -47,7 +47,7 @@ class FailureMonitor::MonitorService : public Service {
   void HandleMessage(Address last_hop, wire::Message message) override {
     if (message.has_route() && !AcceptsProbeFor(message.route().destination().node())) return;
     const std::optional<Address> sender = monitor_.ReceiveMessage(runtime_, last_hop, message);
-    if (!sender) return;
+    if (!sender || (message.is_exiting() && message.probe().is_reply())) return;
     Probe probe{sender->node, {}, message.probe().confirms_relay(), message.probe().is_reply()};
     if (sender != last_hop) probe.relay = last_hop.node;
     UpdatePeers([&] { probe.is_reply ? HandleProbeReply(probe) : HandleProbe(probe); });
@@ -68,9 +68,7 @@ class FailureMonitor::MonitorService : public Service {
     lock.unlock();
     for (const Probe& probe : std::exchange(unsent_probes_, {})) {
       wire::Message message;
-      message.set_boot_id(monitor_.boot_id_);
-      message.set_has_current_forest(monitor_.has_current_forest_);
-      message.set_timer_lateness_ms(monitor_.timer_lateness_ms_);
+      monitor_.SetSenderState(message);
       message.mutable_probe()->set_confirms_relay(probe.confirms_relay);
       message.mutable_probe()->set_is_reply(probe.is_reply);
       SendThroughRelay(runtime_, {probe.node, ServiceKind::kMonitor}, probe.relay,
@@ -230,6 +228,13 @@ size_t FailureMonitor::CountRelayedPeers() const {
       peers_, [this](const auto& entry) { return FindRelay(entry.second).has_value(); });
 }
 
+void FailureMonitor::SetSenderState(wire::Message& message) const {
+  message.set_boot_id(boot_id_);
+  message.set_has_current_forest(has_current_forest_);
+  message.set_timer_lateness_ms(timer_lateness_ms_);
+  message.set_is_exiting(is_exiting_);
+}
+
 void FailureMonitor::SendMessage(Runtime& runtime, Address destination, wire::Message message) {
   std::optional<NodeId> relay;
   if (destination.node != self_ && destination.node < kFirstAliasId) {
@@ -237,9 +242,7 @@ void FailureMonitor::SendMessage(Runtime& runtime, Address destination, wire::Me
     Peer& peer = UsePeer(destination.node);
     peer.awaits_reply |= message.request_id() != 0;
     relay = FindRelay(peer);
-    message.set_boot_id(boot_id_);
-    message.set_has_current_forest(has_current_forest_);
-    message.set_timer_lateness_ms(timer_lateness_ms_);
+    SetSenderState(message);
   }
   SendThroughRelay(runtime, destination, relay, std::move(message));
 }
@@ -269,6 +272,11 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
       std::exchange(peer.boot_id, message.boot_id()) != 0) {
     if (!IsFailed(peer)) ++peer.failure_count;
     peer.silent_ticks = 0;
+  }
+  if (message.is_exiting() && !IsFailed(peer)) {
+    ++peer.failure_count;
+    peer.silent_ticks = failure_ticks_;
+    peer.reply_tick = kNever;
   }
   // A node that has stopped receiving still sends the replies that it has held back.
   if (message.reply_to() != 0 && !IsFailed(peer)) {

@@ -44,6 +44,10 @@ class FailureMonitor {
   bool IsRelayed(NodeId node) const;
   size_t CountRelayedPeers() const;
 
+  // Makes this node failed for each peer that gets a further message or probe reply. So its jobs
+  // move while it still works, for Timeouts::GetExitDelay, instead of a timeout after its exit.
+  void AnnounceExit() { is_exiting_ = true; }
+
   // Whether this node has a forest replica that keeps up with the log. Every message carries that.
   void SetForestCurrent(bool is_current) { has_current_forest_ = is_current; }
   // As of the last message from `node`; false without a recent one.
@@ -88,6 +92,8 @@ class FailureMonitor {
     size_t next_candidate_index = 0;
   };
 
+  // Requires `mutex_`, except on the monitor service's thread.
+  void SetSenderState(wire::Message& message) const;
   // These require `mutex_`.
   Peer& UsePeer(NodeId node);
   const Peer& GetPeer(NodeId node) const;
@@ -99,6 +105,7 @@ class FailureMonitor {
   const NodeId self_;
   const Timeouts timeouts_;
   const int64_t failure_ticks_;
+  std::atomic<bool> is_exiting_ = false;
   std::atomic<bool> has_current_forest_ = false;
   std::atomic<uint32_t> timer_lateness_ms_ = 0;
   mutable std::mutex mutex_;

@@ -26,6 +26,8 @@ struct Timeouts {
 
   // A relay that delivers no chunk of a payload for this long is bypassed.
   Duration GetFetchDelay() const { return probe_interval * 3 / 5; }
+  // Every node that monitors an exiting one has probed it by then.
+  Duration GetExitDelay() const { return 2 * probe_interval; }
   // The resolution of failure detection.
   Duration GetTickInterval() const { return probe_interval / 2; }
   // A call for which no node is available fails after this long, in which an election can end.

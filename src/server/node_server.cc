@@ -248,6 +248,8 @@ bool NodeServer::HandOverLog() {
   return result == PollResult::kCompleted;
 }
 
+void NodeServer::AnnounceExit() { std::this_thread::sleep_for(node_.AnnounceExit()); }
+
 void NodeServer::StoreEvidence() {
   const uint64_t commit_index = node_.witness().GetHistory().last_position().index();
   PollWhilePending(runtime_, ServiceKind::kGateway, kExitStepTimeout,

@@ -43,6 +43,8 @@ class NodeServer {
   // Spares the cluster an election timeout. Returns true if this node led the log and no longer
   // does.
   bool HandOverLog();
+  // Spares the cluster a failure timeout: the other nodes take over this one's remaining jobs.
+  void AnnounceExit();
   // Stores what the node has heard of the log, within a bounded time.
   void StoreEvidence();
 

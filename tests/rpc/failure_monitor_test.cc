@@ -32,6 +32,27 @@ class FailureMonitorTest : public testing::Test, public MonitoredCluster {
   std::map<NodeId, std::set<NodeId>> senders;  // By destination.
 };
 
+TEST_F(FailureMonitorTest, NodeThatAnnouncesItsExitIsFailedBeforeItEndsAndUntilItRestarts) {
+  int callback_count = 0;
+  const NodeWatch watch(monitor, 1, GetService(0).rpc().runtime(), [&] { ++callback_count; });
+  world().RunFor(1s);
+  GetMonitor(1).AnnounceExit();
+  EXPECT_TRUE(CallNode(2, 1));
+  EXPECT_TRUE(GetMonitor(2).IsFailed(1));
+  world().RunFor(Timeouts().GetExitDelay() - 20ms);
+  for (int tick = 0; tick < 40; ++tick) {
+    EXPECT_TRUE(monitor.IsFailed(1));
+    EXPECT_FALSE(monitor.IsReachable(1));
+    world().RunFor(Timeouts().GetTickInterval());
+  }
+  EXPECT_EQ(callback_count, 1);
+
+  GetMachine(1).Crash();
+  GetMachine(1).Start();
+  world().RunFor(255ms);
+  EXPECT_FALSE(monitor.IsFailed(1));
+}
+
 TEST_F(FailureMonitorTest, EveryKindOfFaultFailsTheNodeWithinTheTimeoutUntilItEnds) {
   const std::vector<Task> faults = {[&] { GetMachine(1).Crash(); }, [&] { GetMachine(1).Pause(); },
                                     [&] { world().network().Block(0, 1); },

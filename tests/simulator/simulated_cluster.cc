@@ -89,7 +89,12 @@ void SimulatedCluster::PollExit(NodeId node, uint64_t incarnation, Duration dead
                                 const Task& on_exit) {
   Machine& machine = GetMachine(node);
   if (!machine.IsUp() || machine.incarnation() != incarnation) return;
-  if (world_.GetTime() >= deadline) return on_exit();
+  if (world_.GetTime() >= deadline) {
+    return world_.Schedule(nodes_[node] ? nodes_[node]->AnnounceExit() : Duration(),
+                           [&machine, incarnation, on_exit] {
+                             if (machine.IsUp() && machine.incarnation() == incarnation) on_exit();
+                           });
+  }
   const auto is_pending = std::make_shared<bool>(true);
   machine.Execute([this, node, is_pending] {
     *is_pending =

@@ -42,8 +42,8 @@ class SimulatedCluster {
   // Never a node that has been removed, or is unchecked.
   NodeId DrawNode();
   void StartAllNodes();
-  // Hands over the log as the server does after SIGTERM. `on_exit` must then end the process. It
-  // does not run if the process ends earlier.
+  // Hands over the node's jobs as the server does after SIGTERM. `on_exit` must then end the
+  // process. It does not run if the process ends earlier.
   void StopNode(NodeId node, const Task& on_exit);
   // For nodes that run another history than the model: their maps and messages are not observed.
   void SetUncheckedNodes(std::set<NodeId> nodes);
