@@ -74,14 +74,18 @@ std::string FormatNodeTable(const json::value& list) {
                                   "log", "forest", "slots", "primary", "protocols", "software");
   for (const json::value& node : list.at("nodes").as_array()) {
     const auto get_field = [&](const char* name) {
-      const json::value value = json::object(node.as_object())[name];  // Null in earlier releases.
+      if (!node.as_object().contains(name)) return std::string("-");  // An earlier release.
+      const json::value& value = node.at(name);
       const std::string text =
           value.is_string() ? std::string(value.as_string()) : serialize(value);
       return value.is_null() || text.empty() ? "-" : text;
     };
     const auto roles = json::value_to<std::vector<std::string>>(node.at("roles"));
-    const std::string protocols =
-        get_field("min_protocol_version") + "-" + get_field("max_protocol_version");
+    std::string protocols = get_field("min_protocol_version");
+    if (const std::string max_version = get_field("max_protocol_version");
+        max_version != protocols) {
+      protocols += "-" + max_version;
+    }
     table += fmt::format(kRowFormat, get_field("id"), get_field("address"), get_field("zone"),
                          roles.empty() ? "gateway" : fmt::to_string(fmt::join(roles, "+")),
                          get_field("state"), get_field("healthy"), get_field("log_member"),

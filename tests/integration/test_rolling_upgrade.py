@@ -127,6 +127,8 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster):
         replace_binaries(cluster, [0, 1, 2], NEXT_RELEASE_BINARY)
         refusal = cluster.run_client_command("cluster", "finalize-upgrade")
         assert refusal.returncode == 1
+        rows = cluster.run_client_command("nodes", "list").stdout.splitlines()[1:6]
+        assert [row.split()[-2] for row in rows] == ["6-7", "6-7", "6-7", "6", "6"]
         assert [f"node {index} (" in refusal.stderr for index in range(5)] == [0, 0, 0, 1, 1]
 
         replace_binaries(cluster, [3, 4], NEXT_RELEASE_BINARY)
