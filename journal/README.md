@@ -147,6 +147,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [scale-runs](scale-runs.md): The full-size, 8 to 64 node, resize and 1,000-node runs
 - [workloads](workloads.md): Updates that keep hitting the tree
 - [load-generator](load-generator.md): Measuring lag and verifying a run
+- [workload-parameters](workload-parameters.md): The exact parameters of the generated graphs and updates
 - [national-graph-tools](national-graph-tools.md): Generating and verifying 115M sites in 32 GiB, and the workload `region-reprice`
 - [own-gains](own-gains.md): The gain of each optimization by itself
 - [ci-time](ci-time.md): The duration of the builds, tests and linters

@@ -8,7 +8,7 @@
 
 namespace spantree::bench {
 
-// The content of summary.json; docs/benchmarking.md lists the fields.
+// The content of summary.json.
 boost::json::object BuildSummary(const LoadResult& result, const Measurements& measurements);
 
 // The last line is "p99.9 lag: N ms".

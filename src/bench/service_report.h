@@ -11,7 +11,7 @@ namespace spantree::bench {
 // Returns {"updates", "epochs", "roles": {role: {metric: {"nodes", "sum", "mean", "max",
 // "max_node"}}}}. The value of a counter, whose name ends in "_total", is its increase, and that of
 // a gauge is the one in `after`. A node whose counter is new or has decreased is left out of that
-// metric. docs/benchmarking.md lists the derived metrics.
+// metric.
 boost::json::object BuildServiceReport(const ClusterProbe& before, const ClusterProbe& after);
 
 // `statistic` is a field of a metric's object. Returns nullopt if no node reported the metric.
