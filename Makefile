@@ -24,7 +24,7 @@ PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py'
 
 .PHONY: build package test demo lint format simulate clean test-release test-sanitize test-python \
 	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages \
-	build-release build-sanitize build-tsan test-tsan test-arrow
+	build-release build-sanitize build-tsan test-tsan test-arrow test-postgres-18
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -86,6 +86,13 @@ test-arrow: build
 	micromamba create --quiet --yes --prefix $(CURDIR)/build/arrow --channel conda-forge \
 		python=3.12 pandas=3.0 pyarrow=25 networkx pytest
 	build/arrow/bin/python -m pytest tests/integration/test_python_input.py
+
+# PostgreSQL 18 has stricter rules for publications than Debian's release.
+test-postgres-18: test-packages build
+	micromamba create --quiet --yes --prefix $(CURDIR)/build/postgres-18 --channel conda-forge \
+		postgresql=18
+	SPANTREE_POSTGRES_BIN=$(CURDIR)/build/postgres-18/bin \
+		$(PYTHON) -m pytest tests/integration/test_postgres_publication.py
 
 lint: lint-javascript lint-python lint-cxx
 

@@ -59,6 +59,31 @@ compares a hash of the relevant catalog rows, with their `xmin`, and a differenc
 Validating each row change also stopped the connector at valid transactions, such as a swap of keys. Invalid and duplicate rows now wait in
 memory until the commit. A hash of the replica identity's values tells which of two rows with one key a later change refers to.
 
+## Harm to the database
+
+An independent tester (a model) found two ways in which the connector stopped the user's application.
+
+**PostgreSQL 18 refused `UPDATE` and `DELETE`** on a table with `REPLICA IDENTITY FULL` and a generated column. Its `CheckCmdReplicaIdentity` has four conditions:
+
+| Condition | How the connector avoids it |
+|---|---|
+| A row filter on a column outside the replica identity | It has no filter |
+| A column list that does not cover the identity | It has no list |
+| An unpublished generated column in the identity | `publish_generated_columns = stored`. No option publishes a virtual column, so that table is refused before any change. |
+| No identity | The table is refused. That check preceded the publication, and a concurrent `ALTER TABLE` could pass between them. It is now repeated in the publication's transaction. |
+
+A later `ALTER TABLE` can still create the last two. Only an event trigger could prevent that, and it needs a superuser.
+
+**A fast shutdown waited for the connector's `--timeout`** while the cluster was down, because the walsender ends only when its client has confirmed all that was sent.
+
+| Option | Outcome |
+|---|---|
+| Report the received LSN as written, and no flushed one | Not built: a full queue receives nothing more |
+| Close the stream whenever a write is slow | Not built: it needs a threshold, and each reconnection decodes the log again |
+| Close the stream when an idle SQL session ends | Built. A fast shutdown ends those sessions first. It costs one connection, which the copy needs too. |
+
+The first test passed without the fix: the connector notices the shutdown by itself unless it already waits for the cluster. The test now awaits that state.
+
 ## libpq
 
 A second executable would have to be installed, found and given the same flags. `dlopen` takes about 30 lines, and keeps one binary.

@@ -143,12 +143,20 @@ Connection::Connection(const std::string& connection_string, Mode mode)
       throw LoginError(FormatMessage(SPANTREE_LIBPQ(PQerrorMessage)(connection_.get())));
     }
   }
-  const int version = SPANTREE_LIBPQ(PQserverVersion)(connection_.get());
+  const int version = GetServerVersion();
   if (version < kMinServerVersion) {
     throw InputError(fmt::format("the server is PostgreSQL {}, but the connector needs {} or later",
                                  version / 10'000, kMinServerVersion / 10'000));
   }
   Execute(kSessionSettings);
+}
+
+int Connection::GetServerVersion() const {
+  return SPANTREE_LIBPQ(PQserverVersion)(connection_.get());
+}
+
+void Connection::CheckIsOpen() {
+  if (SPANTREE_LIBPQ(PQconsumeInput)(connection_.get()) == 0) ThrowConnectionError();
 }
 
 SqlRows Connection::Execute(const std::string& sql, std::initializer_list<std::string> parameters) {
@@ -187,7 +195,7 @@ void Connection::ReceiveCopyData(std::chrono::milliseconds timeout,
   if (length < 0) ThrowConnectionError();
   pollfd request{.fd = SPANTREE_LIBPQ(PQsocket)(connection_.get()), .events = POLLIN};
   poll(&request, 1, timeout.count());
-  if (SPANTREE_LIBPQ(PQconsumeInput)(connection_.get()) == 0) ThrowConnectionError();
+  CheckIsOpen();
 }
 
 void Connection::SendCopyData(std::string_view bytes) {

@@ -63,6 +63,13 @@ class Connection {
 
   explicit Connection(const std::string& connection_string, Mode mode = Mode::kSql);
 
+  // As PG_VERSION_NUM.
+  int GetServerVersion() const;
+  // Buffers the input that has arrived, and throws TransientError at its end. Does not block.
+  void CheckIsOpen();
+  // No other method may be called afterwards.
+  void Close() { connection_.reset(); }
+
   // Without parameters, `sql` may hold several statements, or a replication command.
   SqlRows Execute(const std::string& sql, std::initializer_list<std::string> parameters = {});
   // $1 is `bytes`, as a bytea.

@@ -29,6 +29,7 @@ uint64_t HashColumns(const Tuple& tuple, const std::optional<Tuple>& old_tuple,
 ReplicationStream::ReplicationStream(const SyncOptions& options, SourceTable table,
                                      const std::atomic<Lsn>& durable_lsn)
     : connection_(options.database, Connection::Mode::kReplication),
+      shutdown_detector_(options.database),
       table_(std::move(table)),
       durable_lsn_(durable_lsn),
       queue_(durable_lsn, std::min(options.max_request_update_count, kUpdatesPerBatch)) {
@@ -48,6 +49,8 @@ void ReplicationStream::ReceiveMessages(const std::stop_token& stop_token) try {
     });
   }
 } catch (const std::exception&) {
+  // The consumer may be blocked in a write to the service, and destroy this object much later.
+  connection_.Close();
   queue_.Fail(std::current_exception());
 }
 
@@ -154,6 +157,7 @@ void ReplicationStream::PushBatch() {
 void ReplicationStream::SendStatusIfDue() {
   const auto now = std::chrono::steady_clock::now();
   if (now < next_status_time_ && confirmed_lsn_ == durable_lsn_.load()) return;
+  shutdown_detector_.CheckIsOpen();
   next_status_time_ = now + kStatusInterval;
   confirmed_lsn_ = durable_lsn_;
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();

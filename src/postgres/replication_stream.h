@@ -44,6 +44,9 @@ class ReplicationStream {
   void SendStatusIfDue();
 
   Connection connection_;
+  // A fast shutdown ends all SQL sessions, such as this idle one, and then waits until the stream
+  // is confirmed or closed. Nothing can be confirmed while the service is unavailable.
+  Connection shutdown_detector_;
   SourceTable table_;
   const std::atomic<Lsn>& durable_lsn_;
   ChangeQueue queue_;

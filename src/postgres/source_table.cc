@@ -83,7 +83,8 @@ void ReadColumnTypes(Connection& connection, SourceTable& table) {
   }
 }
 
-// Publishing a table without a replica identity would make its UPDATE and DELETE statements fail.
+// Publishing a table would make its UPDATE and DELETE statements fail if it has no replica
+// identity, or one with a virtual generated column. No index can have such a column.
 // pg_get_replica_identity_index waits for ALTER TABLE, and may return an index after the snapshot.
 void ReadRelations(Connection& connection, SourceTable& table) {
   const std::string& key_column = table.format.columns[kLinkKey];
@@ -92,7 +93,9 @@ void ReadRelations(Connection& connection, SourceTable& table) {
         SELECT FROM pg_index, pg_attribute
         WHERE indrelid = id AND indimmediate AND indisvalid
           AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
-          AND attrelid = id AND attname = $2 AND attnum = ANY (indkey[0:indnkeyatts - 1])), id
+          AND attrelid = id AND attname = $2 AND attnum = ANY (indkey[0:indnkeyatts - 1])), id,
+        (SELECT min(attname) FROM pg_attribute
+         WHERE attrelid = id AND attgenerated = 'v' AND NOT attisdropped AND relreplident = 'f')
       FROM relations, pg_class WHERE oid = id AND relkind <> 'p')"),
                                           {table.name, key_column});
   for (int row = 0; row < rows.GetRowCount(); ++row) {
@@ -106,6 +109,13 @@ void ReadRelations(Connection& connection, SourceTable& table) {
           "the replica identity of {0} does not include column {1}; make that column "
           "a primary key that is not deferrable, or run ALTER TABLE {0} REPLICA IDENTITY FULL",
           rows.GetText(row, 0), QuoteValue(key_column)));
+    }
+    if (!rows.IsNull(row, 4)) {
+      throw InputError(fmt::format(
+          "{} has REPLICA IDENTITY FULL and the virtual generated column {}, so PostgreSQL refuses "
+          "UPDATE and DELETE on it while it is published; make that column STORED, or use a "
+          "primary key on column {} with REPLICA IDENTITY DEFAULT",
+          rows.GetText(row, 0), QuoteValue(rows.GetText(row, 4)), QuoteValue(key_column)));
     }
     table.relation_names.emplace(rows.GetInteger(row, 3), rows.GetText(row, 0));
   }

@@ -16,6 +16,10 @@ namespace {
 // slot, renews the session, and reveals a service that has lost writes.
 constexpr Duration kIdleInterval = std::chrono::seconds(1);
 
+// From this version on, UPDATE and DELETE fail on a table whose replica identity has a generated
+// column that a publication omits. Earlier versions cannot publish such columns.
+constexpr int kGeneratedColumnsServerVersion = 18'00'00;
+
 // Returns the LSN at which the slot starts. `reader` gets a transaction with the snapshot there.
 Lsn CreateSlot(const SyncOptions& options, Connection& reader) {
   Connection replication(options.database, Connection::Mode::kReplication);
@@ -184,21 +188,27 @@ std::optional<std::string> TableFollower::FindSlotProblem(Lsn lsn) {
 // the rows of one that is created and dropped between two checks of the fingerprint.
 void TableFollower::PrepareCopy() {
   std::string sql = fmt::format(
-      "UPDATE {0}.state SET fingerprint = ''; DROP PUBLICATION IF EXISTS {0}; CREATE PUBLICATION "
-      "{0}",
+      "BEGIN; UPDATE {0}.state SET fingerprint = ''; DROP PUBLICATION IF EXISTS {0}; "
+      "CREATE PUBLICATION {0}",
       schema_);
+  if (connection_.GetServerVersion() >= kGeneratedColumnsServerVersion) {
+    sql += " WITH (publish_generated_columns = stored)";
+  }
   for (const std::string& name : std::views::values(table_.relation_names)) {
     sql += fmt::format("; ALTER PUBLICATION {} ADD TABLE ONLY {}", schema_, name);
   }
   try {
     connection_.Execute(sql);
   } catch (const std::runtime_error&) {
+    connection_.Execute("ROLLBACK");
     CheckDescription();
     throw;
   }
-  DropSlot(connection_, schema_);
   state_.fingerprint = ReadSchemaFingerprint(connection_, options_);
+  // ADD TABLE has locked the relations, so none that has lost its replica identity is published.
   CheckDescription();
+  connection_.Execute("COMMIT");
+  DropSlot(connection_, schema_);
   ++state_.copy_number;
 }
 

@@ -1,4 +1,4 @@
-"""Runs Debian's PostgreSQL server in a temporary directory, and `spantree sync postgres`."""
+"""Runs a PostgreSQL server in a temporary directory, and `spantree sync postgres`."""
 
 import csv
 import io
@@ -16,6 +16,9 @@ UNPRIVILEGED_PREFIX = ["unshare", "--map-user=1", "--map-group=1"] if os.geteuid
 
 
 def find_program(name: str) -> str:
+    """SPANTREE_POSTGRES_BIN selects the directory of another build than Debian's."""
+    if directory := os.environ.get("SPANTREE_POSTGRES_BIN"):
+        return str(Path(directory, name))
     paths = list(Path("/usr/lib/postgresql").glob(f"*/bin/{name}"))
     assert paths, f"{name} is missing; run scripts/install_packages.sh test"
     return str(max(paths))

@@ -1,5 +1,6 @@
 """A table in PostgreSQL, a cluster, and the connectors between them."""
 
+import subprocess
 from decimal import Decimal
 from pathlib import Path
 from typing import Callable
@@ -42,6 +43,22 @@ class SyncedTable:
         log_path = self.directory / f"connector-{len(self.connectors)}.log"
         self.connectors.append(Connector(log_path, [*sum(flags.items(), ()), *arguments]))
         return self.connectors[-1]
+
+    def start_connector_during_alter_table(self, actions: str) -> Connector:
+        """Commits ALTER TABLE links `actions` once the new connector waits for its lock."""
+
+        def wait_for_lock(condition: str) -> None:
+            query = f"SELECT pid FROM pg_locks WHERE relation = 'links'::regclass AND {condition}"
+            wait_until(lambda: bool(self.execute_sql(query)), f"a lock has {condition}")
+
+        command = self.server.build_psql_command()
+        with subprocess.Popen(command, stdin=subprocess.PIPE, text=True, bufsize=1) as session:
+            print(f"BEGIN; ALTER TABLE links {actions};", file=session.stdin)
+            wait_for_lock("mode = 'AccessExclusiveLock'")
+            connector = self.start_connector()
+            wait_for_lock("granted = false")
+            print("COMMIT;", file=session.stdin)
+        return connector
 
     def wait_until(self, condition: Callable[[], bool], description: str) -> None:
         def check_condition() -> bool:

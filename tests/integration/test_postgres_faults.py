@@ -10,7 +10,7 @@ from contextlib import closing, contextmanager
 
 import pytest
 from api_client import open_connection
-from cluster_processes import wait_until
+from cluster_processes import TIMEOUT_S, wait_until
 from synced_table import INTEGER_TABLE, format_insert
 
 
@@ -79,6 +79,29 @@ def test_each_change_is_stored_once_despite_kills_under_load(sync, key_type, key
     sync.verify_state()
     update_count = int(sync.server.query_value("TABLE counter"))
     assert update_count > 500 and sync.read_version() == 500 + update_count
+
+
+@pytest.mark.parametrize("truncate_count", [0, 5], ids=["queue-has-capacity", "queue-is-full"])
+def test_database_shuts_down_while_the_cluster_is_down(sync, truncate_count):
+    """`server.stop` fails after TIMEOUT_S, before the connector's write times out."""
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 10))
+    connector = sync.start_connector("--timeout", 2 * TIMEOUT_S)
+    sync.verify_state()
+    sync.cluster.kill_node(0)
+    lsn = sync.server.query_value("SELECT pg_current_wal_lsn()")
+    sync.execute_sql(f"TRUNCATE links; {format_insert(1, 10)}" * truncate_count)
+    sync.execute_sql("UPDATE links SET cost = 1")
+    # Unless it waits for a write, the session with the connector's lock runs a query each second.
+    blocked_query = """SELECT pid FROM pg_stat_activity JOIN pg_locks USING (pid)
+        WHERE locktype = 'advisory' AND state_change < now() - interval '2 s'"""
+    sync.wait_until(lambda: sync.execute_sql(blocked_query), "the connector waits for the cluster")
+    sync.server.stop()
+    sync.server.start()
+    query = f"SELECT confirmed_flush_lsn <= '{lsn}' FROM pg_replication_slots"
+    assert sync.server.query_value(query) == "t"
+    sync.cluster.restart_node(0)
+    sync.verify_state()
+    assert "copying the table again" not in connector.read_log()
 
 
 def test_copy_under_load_joins_the_stream_without_a_gap(sync):

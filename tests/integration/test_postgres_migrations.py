@@ -4,7 +4,6 @@ import shutil
 import subprocess
 
 import pytest
-from cluster_processes import wait_until
 from synced_table import INTEGER_TABLE, format_insert
 
 PARTITIONED_TABLE = f"""{INTEGER_TABLE[:-1]} PARTITION BY RANGE (link_id);
@@ -65,21 +64,9 @@ def test_keys_are_renumbered_while_the_primary_key_is_dropped(sync):
 def test_key_type_changes_while_the_connector_starts(sync):
     sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
     sync.has_mapped_keys = True
-
-    def wait_for_lock(condition):
-        query = f"SELECT pid FROM pg_locks WHERE relation = 'links'::regclass AND {condition}"
-        wait_until(lambda: sync.execute_sql(query), f"a lock has {condition}")
-
-    command = sync.server.build_psql_command()
-    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True, bufsize=1) as session:
-        session.stdin.write(
-            """BEGIN; ALTER TABLE links
-            ALTER link_id TYPE text, ALTER site_a TYPE text, ALTER site_b TYPE text;\n"""
-        )
-        wait_for_lock("mode = 'AccessExclusiveLock'")
-        sync.start_connector()
-        wait_for_lock("granted = false")
-        session.stdin.write("COMMIT;\n")
+    sync.start_connector_during_alter_table(
+        "ALTER link_id TYPE text, ALTER site_a TYPE text, ALTER site_b TYPE text"
+    )
     sync.verify_state()
 
 
