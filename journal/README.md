@@ -42,6 +42,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [rebuild-stalls](rebuild-stalls.md): Lag during a base rebuild at 40M sites
 - [forest-memory](forest-memory.md): Peak bytes per site
 - [forest-tail](forest-tail.md): Small epochs on one thread, and the replay after a restart
+- [large-epoch-stages](large-epoch-stages.md): Serial work and rebuilds in the stages of large epochs, and what remains of the peak memory
 - [chunked-forest](chunked-forest.md): Why copy-on-write chunks did not replace the layers
 
 ## Shards
@@ -62,7 +63,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
 - [slot-resizing](slot-resizing.md): Slots that split and merge under load
-- [slot-loads](slot-loads.md): Slot loads that restarted forever
+- [slot-loads](slot-loads.md): Slot loads that restarted forever, and fetching each site once
 - [rejoining](rejoining.md): Members that return with an old or empty disk
 - [restart-without-operator](restart-without-operator.md): Recovery elections with absent members, and resume tokens
 - [simultaneous-failures](simultaneous-failures.md): One timeout for the loss of a zone, and roles that leave starved nodes

@@ -26,3 +26,29 @@ Reading the loader showed two more ways to lose a whole load. Each row is a test
 
 A load still restarts if one step outlasts the retention, if its source is lost while no other forest has the splices,
 or after a tour reset or a bulk run. A node that applies updates slower than they arrive never serves, and nothing replaces it.
+
+## Each site once
+
+After a restart of the full graph on 12 nodes, the primaries fetched labels for 14 s. The first guess was the round trip of each of 690 requests. But each forest node exchanged 12 bytes for each of
+270M link ends, and [a node moves 235 MB/s](epoch-roofline.md): that is 14 s. Site ids are random, so they do not compress.
+
+A slot now numbers its distinct sites, in four rounds of hash partitions, and keeps each site's index in its labels until all positions have arrived. The numbering does not depend on the thread count,
+so replicas can still exchange blocks after a bulk run. It needs no forest, so after a restart it runs during the forest's replay.
+
+| Slots of the full graph | Link ends per distinct site, calculated |
+|---|---|
+| 3 | 6.8 |
+| 9 | 2.5 |
+| 51 | 1.2 |
+
+The table is also the factor by which the bytes fall, so those 14 s should become about 6. The measurement was on one machine, where the network is no limit: one slot of 102M links and 10M sites, in two
+alternating runs each, with 8 threads and a load average of 90.
+
+| | Before | After |
+|---|---|---|
+| Restart until healthy, s | 23.8, 22.0 | 21.1, 20.3 |
+| CPU seconds of the forest node | 8.3, 8.1 | 1.9, 1.8 |
+| CPU seconds of the shard node | 26.4, 25.2 | 35.1, 35.2 |
+| Its peak memory, MiB | 7,703, 7,707 | 7,753, 7,750 |
+
+The numbering costs 46 ns per link end, so with many slots it gains nothing.
