@@ -95,8 +95,8 @@ def get_peer_address(cluster, node_id):
     return "127.0.0.1", int(command[command.index("--peer-port") + 1])
 
 
-def receive_log_messages(cluster, node_id):
-    """Returns the first bytes that a log service sends to that of this stopped node."""
+def receive_log_message(cluster, node_id):
+    """Returns the first message that a log service sends to that of this stopped node."""
     with socket.create_server(get_peer_address(cluster, node_id)) as listener:
         listener.settimeout(TIMEOUT_S)
         while True:
@@ -104,7 +104,7 @@ def receive_log_messages(cluster, node_id):
                 connection.settimeout(TIMEOUT_S)
                 stream = connection.makefile("rb")
                 if stream.read(56)[36:48] == struct.pack("<III", 0, node_id, 0):
-                    return stream.read(1000)
+                    return stream.read(struct.unpack("<I12x", stream.read(16))[0])
 
 
 def run_refused_node(cluster, node_id):
@@ -135,7 +135,7 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster):
         wait_for_checkpoints(cluster)
         assert not has_next_format(cluster.directory)
         cluster.kill_node(0)
-        assert NEXT_VERSION_MARKER not in receive_log_messages(cluster, 0)
+        assert NEXT_VERSION_MARKER not in receive_log_message(cluster, 0)
         cluster.restart_node(0)
         create_client(cluster).wait_until_healthy()
 
@@ -151,7 +151,7 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster):
         assert all(has_next_format(node["data_dir"]) for node in cluster.nodes)
 
         cluster.kill_node(0)
-        assert NEXT_VERSION_MARKER in receive_log_messages(cluster, 0)
+        assert NEXT_VERSION_MARKER in receive_log_message(cluster, 0)
         files = read_files(cluster.nodes[0]["data_dir"])
         assert REFUSAL in run_refused_node(cluster, 0)
         assert read_files(cluster.nodes[0]["data_dir"]) == files
