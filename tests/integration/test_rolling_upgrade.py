@@ -60,7 +60,10 @@ def replace_binaries(cluster, node_ids, binary):
     for node_id in node_ids:
         (cluster.kill_node if node_id % 2 else cluster.stop_node)(node_id)
         cluster.restart_with_binary(node_id, binary)
-        ApiClient([cluster.endpoints[node_id]]).fetch_json("/healthz")
+        client = ApiClient([cluster.endpoints[node_id]])
+        client.fetch_json("/healthz")
+        entry = client.fetch_json("/v1/admin/nodes")["nodes"][node_id]
+        assert entry["max_protocol_version"] == (VERSION if binary == BINARY else NEXT_VERSION)
 
 
 def upgrade_cluster(cluster):
