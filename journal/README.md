@@ -136,6 +136,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [memory-account](memory-account.md): One account for the memory of buffers, queries, catch-up and restores
 - [memory-full](memory-full.md): What counts as used memory
 - [operator-tools](operator-tools.md): Metrics, configuration and packaging
+- [rolling-upgrades](rolling-upgrades.md): Protocol versions, and the handover of a stopping node
 - [web-console](web-console.md): The console at high rates and with many nodes
 
 ## Testing and measurement
