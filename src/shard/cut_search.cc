@@ -15,7 +15,6 @@ std::optional<CutSearchResult> TrySearchWithoutFullScan(std::span<const Tier> ti
   if (policy.IsEager() && !CanSearchIndex(tiers, fragments, budget_ns)) return std::nullopt;
   CutSearchResult result = SearchIndex(tiers, attempt, fragments, budget_ns);
   if (result.has_exceeded_budget) policy.RecordAbandonedIndexSearch();
-  if (result.is_prefix_effective) policy.RecordPrefixScan(*result.is_prefix_effective);
   return result;
 }
 

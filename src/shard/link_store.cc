@@ -181,9 +181,18 @@ SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments&
   }
   if (sink) sink(std::exchange(changed_links, {}));
   CutSearchResult cuts = FindCertificate(attempt, fragments, mode);
-  search_overhead_ns_ += cuts.overhead_ns;
-  AddJobBacklog(GetRelativeOverhead(cuts.overhead_ns, GetLinkCount()));
-  return {std::move(cuts.certificate), std::move(changed_links), cuts.examined_count};
+  SearchResult result = {std::move(cuts.certificate), std::move(changed_links), cuts.examined_count,
+                         cuts.overhead_ns, cuts.is_prefix_effective};
+  RecordSearch(result);
+  return result;
+}
+
+void LinkStore::RecordSearch(const SearchResult& result) {
+  search_overhead_ns_ += result.overhead_ns;
+  AddJobBacklog(GetRelativeOverhead(result.overhead_ns, GetLinkCount()));
+  policy_.RecordSearch(result.is_prefix_effective);
+  if (policy_.NeedsKeyPrefixes()) return;
+  for (Tier& tier : tiers_) tier.SetKeyPrefix(nullptr);
 }
 
 CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Fragments& fragments,
@@ -193,9 +202,6 @@ CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Frag
     std::ranges::for_each(tiers_, &Tier::ComputeInverse);
   }
   if (auto result = TrySearchWithoutFullScan(tiers_, attempt, fragments, mode, policy_)) {
-    if (!policy_.NeedsKeyPrefixes()) {
-      for (Tier& tier : tiers_) tier.SetKeyPrefix(nullptr);
-    }
     return std::move(*result);
   }
   policy_.RecordFullScan();

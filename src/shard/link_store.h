@@ -36,6 +36,9 @@ struct SearchResult {
   // The links whose Change is kCheaper or kNewSites, in their new state, without self-loops.
   std::vector<Link> changed_links;
   uint64_t examined_count = 0;
+  // As in CutSearchResult.
+  uint64_t overhead_ns = 0;
+  std::optional<bool> is_prefix_effective;
 };
 
 using ChangedLinksSink = std::function<void(std::vector<Link>)>;
@@ -76,6 +79,11 @@ class LinkStore {
   SearchResult Search(std::span<const Update> updates, const Fragments& fragments,
                       SearchMode mode = SearchMode::kAutomatic,
                       const ChangedLinksSink& sink = nullptr);
+
+  // Lets the `result` of a fork's search affect this store's jobs, as its own searches do.
+  void RecordSearch(const SearchResult& result);
+  // Whether a search also translates the labels, which the search of a fork cannot do.
+  bool IsEager() const { return policy_.IsEager(); }
 
   // Returns the links of a certificate of this store with their current labels.
   std::vector<LabelledLink> LabelCertificate(std::span<const CrossingLink> certificate) const;

@@ -10,6 +10,7 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kWindowSize = 4;
+constexpr int kMaxIneffectivePrefixCount = 4;
 constexpr double kMaxLazyCostFactor = 16;
 constexpr double kLazyCostDecayPerEpoch = 0.995;
 // Estimates from bench/shard.
@@ -47,6 +48,18 @@ void SearchPolicy::RecordSplice(uint64_t piece_count, uint64_t link_count) {
   const uint64_t threshold = EstimateFullScanNs(link_count) / (lazy_cost_factor_ * kLazyNsPerPiece);
   is_eager_ = is_overloaded_ && mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
   if (piece_count > 1) ++splices_since_scan_;
+  ++splices_since_search_;
+}
+
+void SearchPolicy::RecordSearch(std::optional<bool> is_prefix_effective) {
+  splices_since_search_ = 0;
+  if (!is_prefix_effective) return;
+  ineffective_prefix_count_ = *is_prefix_effective ? 0 : ineffective_prefix_count_ + 1;
+}
+
+bool SearchPolicy::NeedsKeyPrefixes() const {
+  return ineffective_prefix_count_ < kMaxIneffectivePrefixCount &&
+         splices_since_search_ <= kWindowSize;
 }
 
 void SearchPolicy::RecordAbandonedIndexSearch() {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "shard/search_mode.h"
 
@@ -20,9 +21,8 @@ class SearchPolicy {
   void RecordElapsedTime(std::chrono::microseconds duration);
   void RecordSplice(uint64_t piece_count, uint64_t link_count);
   void RecordAbandonedIndexSearch();
-  void RecordPrefixScan(bool is_effective) {
-    ineffective_prefix_count_ = is_effective ? 0 : ineffective_prefix_count_ + 1;
-  }
+  // `is_prefix_effective` is that of the CutSearchResult.
+  void RecordSearch(std::optional<bool> is_prefix_effective);
   // The lightest links may have changed.
   void RecordRebuild() { ineffective_prefix_count_ = 0; }
   void RecordFullScan() { splices_since_scan_ = 0; }
@@ -33,13 +33,13 @@ class SearchPolicy {
   bool IsRelabelledBySearch() const { return is_eager_ && splices_since_scan_ <= 1; }
   // Also in a replica that does not search: the scan of a hedge would delay its node's primary.
   bool NeedsIndexes() const { return !is_eager_; }
-  // False if the lightest links do not unite the large fragments, as in an expensive region.
-  bool NeedsKeyPrefixes() const { return ineffective_prefix_count_ < kMaxIneffectivePrefixCount; }
+  // False if the lightest links do not unite the large fragments, as in an expensive region, and in
+  // a replica that seldom searches.
+  bool NeedsKeyPrefixes() const;
 
  private:
-  static constexpr int kMaxIneffectivePrefixCount = 4;
-
   int ineffective_prefix_count_ = 0;  // Of consecutive scans.
+  uint64_t splices_since_search_ = 0;
   uint64_t mean_piece_count_ = 0;
   // A leaky bucket: the pieces beyond the sustainable rate, up to one relabelling interval.
   uint64_t excess_piece_count_ = 0;

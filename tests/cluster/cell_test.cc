@@ -50,6 +50,17 @@ TEST_F(CellTest, SecondarySearchesAndCountsOnlyAfterAHedge) {
             (Lines{"to 1: result 0..1 [3] secondary=3", "to 21: epoch 0 advance search 0..1"}));
 }
 
+TEST_F(CellTest, SecondaryIsNotAskedForTheAttemptThatItIsSearching) {
+  node.ReceiveRequest(1, id, {1});
+  const auto receive_poll = [&](const wire::AttemptId& searched_attempt) {
+    wire::ClusterMessage poll = EpochTranscript::MakePoll(1, id, /*is_secondary=*/true);
+    *poll.mutable_work_request()->mutable_slots(0)->mutable_searched_attempt() = searched_attempt;
+    return node.ReceiveMessage({21, ServiceKind::kShard}, poll);
+  };
+  EXPECT_EQ(receive_poll(id), Lines());
+  EXPECT_EQ(receive_poll(node.MakeId(2)), Lines{"to 21: epoch 0 advance search 0..1"});
+}
+
 TEST_F(CellTest, CompetingCoordinatorsGetTheResultsOfTheHighestVersion) {
   node.ReceivePoll(0, id);
   node.holds_computations = true;

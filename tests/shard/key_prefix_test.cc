@@ -21,6 +21,7 @@ class KeyPrefixTest : public testing::Test {
   // Each epoch is small enough for lazy relabelling.
   void CommitSplices(size_t epoch_count) {
     for (size_t epoch = 0; epoch < epoch_count; ++epoch) {
+      store.Search({}, Fragments());
       model.ApplyRandomSplice(1000, store);
     }
   }

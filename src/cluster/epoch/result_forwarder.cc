@@ -16,7 +16,10 @@ ResultForwarder::ResultForwarder(EpochContext& context, std::shared_ptr<const At
 
 bool ResultForwarder::NeedsSearch(const wire::WorkRequest::Slot& replica) const {
   const Slot slot(replica.slot());
-  if (relay_.coverage().ContainsSlot(slot)) return false;
+  if (relay_.coverage().ContainsSlot(slot) ||
+      (replica.has_searched_attempt() && IsSameAttempt(replica.searched_attempt(), attempt_->id))) {
+    return false;
+  }
   return !replica.is_secondary() || hedged_slots_.contains(slot) ||
          (replica.is_eager() && !spare_results_.contains(slot));
 }

@@ -84,6 +84,9 @@ void ShardService::PollCell(bool has_missed_broadcast) {
     state.set_is_secondary(index != 0);
     state.set_is_eager(index == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
                        mean_search_duration_ < kMaxEagerSearchDuration);
+    if (const wire::AttemptId* attempt = secondary_searches_.FindAttempt(slot)) {
+      *state.mutable_searched_attempt() = *attempt;
+    }
   }
   request.set_has_missed_broadcast(has_missed_broadcast);
   request.set_cached_splice_count(last_run_.splices.size());
@@ -106,7 +109,7 @@ void ShardService::PollCell(bool has_missed_broadcast) {
   });
 }
 
-const LabelledStore* ShardService::FindStore(Slot slot) const {
+LabelledStore* ShardService::FindStore(Slot slot) const {
   const auto entry = replicas_.find(slot);
   return entry == replicas_.end() ? nullptr : entry->second->store();
 }
@@ -132,20 +135,73 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
         })) {
       continue;
     }
-    if (slot_work.has_attempt_updates()) SearchSlot(cell, work, slot_work, fragments);
+    if (slot_work.has_attempt_updates()) StartSearch(cell, work, slot_work, fragments);
   }
   last_run_ = std::move(run);
 }
 
-void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
-                              const wire::WorkReply::Slot& slot_work, const Fragments& fragments) {
-  const TimePoint start_time = runtime().GetTime();
+void ShardService::StartSearch(Address cell, const wire::WorkReply& work,
+                               const wire::WorkReply::Slot& slot_work, const Fragments& fragments) {
   wire::SlotResult result;
   *result.mutable_attempt() = work.attempt();
   result.set_slot(slot_work.from().slot());
-  result.set_is_from_secondary(slot_work.from().is_secondary());
+  const bool is_secondary = slot_work.from().is_secondary();
+  result.set_is_from_secondary(is_secondary);
+  SlotReplica& replica = *replicas_.at(Slot(result.slot()));
+  const std::vector<Update>& updates =
+      replica.StartAttempt(slot_work.attempt_updates(), Version(work.attempt().version()));
+  if (is_secondary && !slot_work.has_merge_members() && !replica.store()->links().IsEager()) {
+    return SearchFork(cell, std::move(result), updates, fragments);
+  }
+  SearchSlot(cell, std::move(result), updates, fragments, slot_work.merge_members(),
+             /*splits_result=*/work.splits_results() && !is_secondary && fragments.count > 1);
+}
+
+void ShardService::SearchFork(Address cell, wire::SlotResult result,
+                              const std::vector<Update>& updates, const Fragments& fragments) {
+  const Slot slot(result.slot());
+  const auto output = std::make_shared<std::pair<wire::SlotResult, SearchResult>>(std::move(result),
+                                                                                  SearchResult());
+  auto search = [&runtime = runtime(), links = std::shared_ptr(FindStore(slot)->links().Fork()),
+                 updates, fragments, mode = options().search_mode, output] {
+    auto& [result, found] = *output;
+    runtime.RecordComputation(Computation::kCutSearch, fragments.count - 1);
+    found = links->Search(updates, fragments, mode);
+    result.set_changed_links(EncodeList(found.changed_links));
+    result.set_certificate(EncodeList(links->LabelCertificate(found.certificate)));
+  };
+  auto send_links = [this, cell, slot, output, path = work_path_,
+                     start_time = runtime().GetTime()] {
+    auto& [result, found] = *output;
+    if (LabelledStore* store = FindStore(slot)) store->links().RecordSearch(found);
+    returned_link_count_ += found.certificate.size();
+    RecordSearch(path, start_time, found).Encode(*result.mutable_path());
+    SendResult(cell, std::move(result));
+  };
+  secondary_searches_.AddSearch(slot, output->first.attempt(),
+                                {std::move(search), std::move(send_links)});
+}
+
+CriticalPath ShardService::RecordSearch(CriticalPath path, TimePoint start_time,
+                                        const SearchResult& found) {
+  const Duration duration = runtime().GetTime() - start_time;
+  search_duration_ += duration;
+  mean_search_duration_ += (duration - mean_search_duration_) / kSmoothingSearchCount;
+  ++search_count_;
+  examined_count_ += found.examined_count;
+  path.EndStage(PathStage::kAdvance, start_time);
+  path.EndStage(PathStage::kSearch, start_time + duration);
+  return path;
+}
+
+void ShardService::SearchSlot(Address cell, wire::SlotResult result,
+                              const std::vector<Update>& updates, const Fragments& fragments,
+                              const wire::MergeMembers& merge_members, bool splits_result) {
+  const TimePoint start_time = runtime().GetTime();
+  const Slot slot(result.slot());
+  const wire::AttemptId attempt = result.attempt();
   ChangedLinksSink sink;
-  if (work.splits_results() && !result.is_from_secondary() && fragments.count > 1) {
+  if (splits_result) {
     result.set_part(wire::SlotResult::CERTIFICATE);
     sink = [&](const std::vector<Link>& changed_links) {
       wire::SlotResult first_part = result;
@@ -155,21 +211,14 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
     };
   }
 
+  runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
   SearchResult found =
-      replicas_.at(Slot(result.slot()))
-          ->Search(slot_work.attempt_updates(), Version(work.attempt().version()), fragments, sink);
+      FindStore(slot)->links().Search(updates, fragments, options().search_mode, sink);
   result.set_changed_links(EncodeList(found.changed_links));
-
   const Duration duration = runtime().GetTime() - start_time;
-  search_duration_ += duration;
-  mean_search_duration_ += (duration - mean_search_duration_) / kSmoothingSearchCount;
-  ++search_count_;
-  examined_count_ += found.examined_count;
+  CriticalPath path = RecordSearch(work_path_, start_time, found);
 
   ++open_task_count_;
-  CriticalPath path = work_path_;
-  path.EndStage(PathStage::kAdvance, start_time);
-  path.EndStage(PathStage::kSearch, start_time + duration);
   auto send_links = [this, cell, path,
                      result = std::move(result)](const std::vector<CrossingLink>& links) mutable {
     // The replica may have been dropped, or even loaded again, during the merge.
@@ -185,8 +234,7 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
     }
     FinishTask();
   };
-  merges_.MergeCertificate(work.attempt(), slot_work.merge_members(), Slot(slot_work.from().slot()),
-                           fragments.count, std::move(found.certificate),
+  merges_.MergeCertificate(attempt, merge_members, slot, fragments.count, std::move(found.certificate),
                            timeouts().GetMinMergeTimeout() + kMergeTimeoutPerSearch * duration,
                            std::move(send_links));
 }

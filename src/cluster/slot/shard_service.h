@@ -7,6 +7,7 @@
 #include "cluster/member/member.h"
 #include "cluster/slot/merge_driver.h"
 #include "cluster/slot/payload_cache.h"
+#include "cluster/slot/search_queue.h"
 #include "cluster/slot/slot_replica.h"
 #include "cluster/slot/slot_snapshot.h"
 #include "rpc/critical_path.h"
@@ -23,13 +24,21 @@ class ShardService : public Member {
   MemoryReserve GetMemoryReserve() const override;
   void HandleReportReply(const wire::ReportReply& reply) override;
 
-  const LabelledStore* FindStore(Slot slot) const;
+  LabelledStore* FindStore(Slot slot) const;
   void PollCell(bool has_missed_broadcast = false);
-  // The next poll waits for all results, since the cell would otherwise ask for them again.
+  // The next poll waits for the results of SearchSlot, since the cell would ask for them again.
   void FinishTask();
   void RunWork(Address cell, const wire::WorkReply& work);
-  void SearchSlot(Address cell, const wire::WorkReply& work, const wire::WorkReply::Slot& slot_work,
+  void StartSearch(Address cell, const wire::WorkReply& work,
+                   const wire::WorkReply::Slot& slot_work, const Fragments& fragments);
+  // Both complete and send `result`, which names the slot and the attempt.
+  void SearchSlot(Address cell, wire::SlotResult result, const std::vector<Update>& updates,
+                  const Fragments& fragments, const wire::MergeMembers& merge_members,
+                  bool splits_result);
+  void SearchFork(Address cell, wire::SlotResult result, const std::vector<Update>& updates,
                   const Fragments& fragments);
+  // Returns `path`, extended by a search from `start_time` until now.
+  CriticalPath RecordSearch(CriticalPath path, TimePoint start_time, const SearchResult& found);
   void SendResult(Address cell, wire::SlotResult result);
 
   SnapshotOrders& snapshot_orders_;
@@ -42,6 +51,7 @@ class ShardService : public Member {
   uint32_t previous_slot_count_ = 0;  // As of the report before that.
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime()};
+  SearchQueue secondary_searches_{runtime()};
   CriticalPath work_path_;      // From the last work reply to the start of RunWork.
   size_t open_task_count_ = 0;  // RunWork, and its unfinished searches.
   SpliceRun last_run_{wire::SpliceRun()};

@@ -88,12 +88,10 @@ bool SlotReplica::Advance(const SpliceRun& run, const wire::WorkReply::Slot& wor
   return true;
 }
 
-SearchResult SlotReplica::Search(std::string_view encoded_updates, Version version,
-                                 const Fragments& fragments, const ChangedLinksSink& sink) {
-  attempt_updates_ = DecodeUpdates(encoded_updates);
+const std::vector<Update>& SlotReplica::StartAttempt(std::string_view encoded_updates,
+                                                     Version version) {
   attempt_version_ = version;
-  service_.runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
-  return store_->links().Search(attempt_updates_, fragments, service_.options().search_mode, sink);
+  return attempt_updates_ = DecodeUpdates(encoded_updates);
 }
 
 void SlotReplica::StageRun(const wire::StagingRequest& request) {

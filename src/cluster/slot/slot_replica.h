@@ -16,9 +16,8 @@ class SlotReplica {
   void AddState(wire::WorkRequest& request) const;
   // Moves to the epoch of `run`. Returns false if `work` does not apply to this state.
   bool Advance(const SpliceRun& run, const wire::WorkReply::Slot& work);
-  // Evaluates the attempt that follows a successful Advance.
-  SearchResult Search(std::string_view encoded_updates, Version version, const Fragments& fragments,
-                      const ChangedLinksSink& sink);
+  // Decodes the updates of the attempt that follows a successful Advance, and ends at `version`.
+  const std::vector<Update>& StartAttempt(std::string_view encoded_updates, Version version);
 
   void StageRun(const wire::StagingRequest& request);
   void ReceiveLabels(wire::SharedLabels labels);
