@@ -52,6 +52,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [shard-full-scan](shard-full-scan.md): One parallel pass in key order, and its price for small epochs
 - [range-index](range-index.md): A search that does not read every link
 - [search-tail](search-tail.md): The slowest epochs at the planner's load: jobs, trims, merges and cache misses
+- [search-holes-and-hedges](search-holes-and-hedges.md): Holes in a group's intervals, searches in secondary replicas, and expensive regions
 - [splice-link-tokens](splice-link-tokens.md): Splices without the tokens of exchanged links
 - [shard-memory](shard-memory.md): Peak bytes per link
 

@@ -1,6 +1,6 @@
 // The searches of a node's secondary replicas. They run one at a time beside the shard service's
 // thread, because a hedge that occupied that thread would delay the node's primary, whose slot
-// would then be hedged too (journal/search-tail.md).
+// would then be hedged too (journal/search-holes-and-hedges.md).
 #pragma once
 
 #include <deque>

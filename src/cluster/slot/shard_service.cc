@@ -234,9 +234,9 @@ void ShardService::SearchSlot(Address cell, wire::SlotResult result,
     }
     FinishTask();
   };
-  merges_.MergeCertificate(attempt, merge_members, slot, fragments.count, std::move(found.certificate),
-                           timeouts().GetMinMergeTimeout() + kMergeTimeoutPerSearch * duration,
-                           std::move(send_links));
+  merges_.MergeCertificate(
+      attempt, merge_members, slot, fragments.count, std::move(found.certificate),
+      timeouts().GetMinMergeTimeout() + kMergeTimeoutPerSearch * duration, std::move(send_links));
 }
 
 void ShardService::SendResult(Address cell, wire::SlotResult result) {
