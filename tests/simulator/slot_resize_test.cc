@@ -228,11 +228,18 @@ TEST(SlotResizeTest, PutsCanBeRetriedIfTheNextSlotsHaveFilledANode) {
   scenario.CheckFinalState();
 }
 
-// As if each process ran out of memory while it loads the slot.
-TEST(SlotResizeTest, ACrashLoopOfAllReplicasOfANextSlotCancelsTheSplit) {
+// As if each process ran out of memory while it loads the slots of both counts.
+TEST(SlotResizeTest, ACrashLoopOfAllShardNodesCancelsTheSplit) {
   SlotResizeScenario scenario(1);
   scenario.StartBlockedSplit();
-  const auto nodes = FindSlotReplicas(scenario.cluster().GetPlacement(), Slot(0, 7)).nodes();
+  const std::vector<NodeId> nodes = FindNodes(scenario.cluster().GetPlacement(), &NodeRoles::shard);
+  // A load begins with a request to the log. The reports pass through the gateway.
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.sender.service == ServiceKind::kShard &&
+                   envelope.destination.service == ServiceKind::kLog
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
   bool is_cancelled = false;
   for (int restart_count = 0; restart_count < 10 && !is_cancelled; ++restart_count) {
     for (const NodeId node : nodes) {
