@@ -67,6 +67,29 @@ TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
             self_loop_bytes + kLinkCount * (kArrayBytesPerLink + kCompactionBytesPerLink));
 }
 
+TEST(BackpressureTest, ShardReservesItsSlotsBeforeItHasLoadedThem) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)), /*seed=*/1,
+                    {.link_count = 3000});
+  const Machine& shard = scenario.GetMachine(4);
+  const auto get_reserved_bytes = [&] {
+    scenario.world().RunFor(2s);
+    return shard.GetPeakArrayBytes(ServiceKind::kShard) -
+           GetEpochReserveBytes(ServiceKind::kShard, uint64_t{4} << 30);
+  };
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  const uint64_t loaded_bytes = get_reserved_bytes();
+  ASSERT_GT(loaded_bytes, 1000 * kArrayBytesPerLink);
+
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.checkpoint().has_chunk() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.RestartWithEmptyDisk(4);
+  scenario.WaitUntil("node 4 reports its loads", [&] {
+    return scenario.monitor().GetServiceState(4, "shard") == "recovering";
+  });
+  EXPECT_NEAR(get_reserved_bytes(), loaded_bytes, 0.05 * loaded_bytes);
+}
+
 TEST(BackpressureTest, ShardReservesForAnEpochOnlyWithoutAForestReplica) {
   const auto measure_reserved_bytes = [](const std::vector<NodeRoles>& roles) {
     Scenario scenario(MakeScenarioConfig(roles));

@@ -69,6 +69,7 @@ void ControlProtocol::HandleInterval() {
     return ExpireOutages();
   }
   context_.AddAction(SetBulkVersionLimitAction{ComputeBulkVersionLimit(reports_)});
+  link_count_ = reports_.EstimateLinkCount();
   TruncateLog();
   // A capacity counts slots of one size.
   if (!IsChangingSlotCount(reports_.placement())) reports_.UpdateProvenCapacities();
@@ -105,6 +106,7 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
   reply.set_required_checkpoint_version(
       (status.is_between_bulk_runs ? bounds.last_version : required_checkpoint_version_).value);
   reply.set_site_name_bytes(status.site_name_bytes);
+  reply.set_link_count(link_count_);
   reply.set_has_recent_majority(status.majority_time > context_.now - kMaxMajorityAge);
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};

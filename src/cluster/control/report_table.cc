@@ -1,5 +1,7 @@
 #include "cluster/control/report_table.h"
 
+#include <cmath>
+
 #include "cluster/member/progress_monitor.h"
 #include "cluster/member/reports.h"
 #include "cluster/topology/sizing.h"
@@ -238,6 +240,20 @@ void ReportTable::UpdateProvenCapacities() {
     if (required_bytes <= load.limit_bytes) loads.push_back(load);
   }
   capacities_.RecordLoads(loads);
+}
+
+uint64_t ReportTable::EstimateLinkCount() const {
+  double link_count = 0;
+  double hash_fraction = 0;
+  for (const auto& [address, state] : services_) {
+    if (address.service != ServiceKind::kShard || !IsReachable(state)) continue;
+    for (const wire::ReplicaReport& replica : state.report.replicas()) {
+      if (!replica.is_serving()) continue;
+      link_count += 1.0 * replica.memory_bytes() / kMemoryBytesPerLink;
+      hash_fraction += 1.0 / Slot(replica.slot()).count();
+    }
+  }
+  return hash_fraction > 0 ? std::llround(link_count / hash_fraction) : 0;
 }
 
 bool ReportTable::HasMemoryPressure() const {

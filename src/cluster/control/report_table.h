@@ -79,6 +79,8 @@ class ReportTable {
   uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica) const;
   // Records the replicas that each node serves now, unless it exceeds its memory limit.
   void UpdateProvenCapacities();
+  // The links of all slots, with their staged puts, extrapolated from the serving replicas.
+  uint64_t EstimateLinkCount() const;
   // True if a node has less free memory than the estimates of its replicas.
   bool HasMemoryPressure() const;
   // Empty if the node of `address` uses much memory besides its replicas.

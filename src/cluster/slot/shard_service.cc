@@ -48,7 +48,7 @@ void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessa
   for (const auto& [slot, replica] : replicas_) replica->StageRun(message.staging_request());
 }
 
-void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
+void ShardService::HandleReportReply(const wire::ReportReply& reply) {
   const auto find_index = [this](Slot slot) {
     return FindReplica(FindSlotReplicas(placement(), slot), node());
   };
@@ -62,6 +62,7 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
       replicas_[slot] =
           std::make_unique<SlotReplica>(*this, checkpoints(), load_sources_, load_order_, slot);
     }
+    replicas_[slot]->SetGraphSize(reply.link_count());
   });
   std::ranges::stable_sort(slot_order_, {}, [&](Slot slot) {
     return std::pair(!IsActiveSlot(placement(), slot), find_index(slot));
@@ -253,13 +254,14 @@ MemoryReserve ShardService::GetMemoryReserve() const {
   uint64_t max_loaded_count = 0;
   uint64_t staged_count = 0;
   for (const auto& [slot, replica] : replicas_) {
-    max_link_count = std::max(max_link_count, replica->GetLinkCount());
-    reserve.peak_array_bytes += replica->GetLinkCount() * kArrayBytesPerLink;
+    const uint64_t link_count = replica->GetReservedLinkCount();
+    max_link_count = std::max(max_link_count, link_count);
+    reserve.peak_array_bytes += link_count * kArrayBytesPerLink;
     // Staged puts are large arrays too, which would otherwise count toward the other reserves.
     const uint64_t put_count = replica->GetStagedPutCount();
     reserve.peak_array_bytes += put_count * sizeof(Link);
     staged_count += put_count;
-    max_loaded_count = std::max(max_loaded_count, replica->GetLinkCount() + put_count);
+    max_loaded_count = std::max(max_loaded_count, link_count + put_count);
   }
   // While they are loaded, or else afterwards, which is more on a node with one or two slots.
   reserve.staged_bytes =

@@ -128,6 +128,11 @@ void SlotReplica::OfferCheckpoint(Version version, LinkStore& links) {
   });
 }
 
+uint64_t SlotReplica::GetReservedLinkCount() const {
+  if (store_) return GetLinkCount();
+  return expected_link_count_ - std::min(expected_link_count_, stager_.GetPutCount());
+}
+
 void SlotReplica::FillReport(wire::ReplicaReport& report) const {
   checkpointer_.FillClaim(report);
   report.set_is_serving(is_serving_);
@@ -141,7 +146,7 @@ void SlotReplica::FillReport(wire::ReplicaReport& report) const {
   if (const auto version = store_ ? store_->version() : loader_->replayed_version()) {
     report.set_replayed_version(version->value);
   }
-  report.set_memory_bytes((GetLinkCount() + stager_.GetPutCount()) * kMemoryBytesPerLink);
+  report.set_memory_bytes((GetReservedLinkCount() + stager_.GetPutCount()) * kMemoryBytesPerLink);
 }
 
 }  // namespace spantree

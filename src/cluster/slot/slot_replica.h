@@ -27,6 +27,10 @@ class SlotReplica {
   void FillReport(wire::ReplicaReport& report) const;
   uint64_t GetStagedPutCount() const { return stager_.GetPutCount(); }
   uint64_t GetLinkCount() const { return store_ ? store_->links().GetLinkCount() : 0; }
+  // `link_count` is that of all slots, with their staged puts.
+  void SetGraphSize(uint64_t link_count) { expected_link_count_ = link_count / slot_.count(); }
+  // The links that need memory besides the staged puts. While loading, those that are expected.
+  uint64_t GetReservedLinkCount() const;
 
  private:
   // Stops serving. The caller starts the returned loader.
@@ -45,6 +49,7 @@ class SlotReplica {
   std::unique_ptr<SlotLoader> loader_;
   std::unique_ptr<LabelledStore> store_;  // Null while loading.
   bool is_serving_ = false;
+  uint64_t expected_link_count_ = 0;
   // The last attempt, which is usually the next epoch: its updates need not be sent twice.
   std::vector<Update> attempt_updates_;
   Version attempt_version_;
