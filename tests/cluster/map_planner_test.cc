@@ -231,10 +231,10 @@ TEST(MapPlannerTest, ASplitWaitsForTheMemoryAndTheDiskSpaceOfBothSlotCounts) {
   EXPECT_EQ(model.placement.slots_size(), 9);
 }
 
-TEST(MapPlannerTest, BeyondThirtyTwoSlotsASplitOnlyGivesEachNodeAReplica) {
-  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/3, /*shard_count=*/60), 32);
-  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/32, /*shard_count=*/100), 32);
-  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/32, /*shard_count=*/900), 300);
+TEST(MapPlannerTest, TheSlotCountFollowsTheShardNodesWithATolerance) {
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/3, /*shard_count=*/60), 60);
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/60, /*shard_count=*/66), 60);
+  EXPECT_EQ(ChooseSlotCount(/*slot_count=*/60, /*shard_count=*/67), 67);
   EXPECT_EQ(ChooseSlotCount(/*slot_count=*/900, /*shard_count=*/880), 900);
   EXPECT_EQ(ChooseSlotCount(/*slot_count=*/900, /*shard_count=*/800), 800);
 }

@@ -11,9 +11,6 @@ namespace {
 // primary, whereas a surplus slot makes one node search twice.
 constexpr size_t kSlotsPerSurplusNode = 10;
 constexpr size_t kNodesPerSurplusSlot = 20;
-// Each slot adds a certificate to every epoch. Beyond this count, slots split only to give each
-// shard node a replica. See journal/slot-resizing.md.
-constexpr size_t kMaxSlotCountForSearch = 32;
 // For the puts during the resize, and so that a cancelled one does not start again at once.
 constexpr double kMemoryMarginFactor = 1.25;
 
@@ -155,11 +152,9 @@ ReplicaSets PlaceSlots(const wire::Placement& placement, size_t slot_count) {
 }
 
 size_t ChooseSlotCount(size_t slot_count, size_t shard_count) {
-  const size_t best_count = std::max(std::min(shard_count, kMaxSlotCountForSearch),
-                                     (shard_count + kReplicaCount - 1) / kReplicaCount);
-  if (best_count > slot_count + slot_count / kSlotsPerSurplusNode) return best_count;
+  const bool needs_split = shard_count > slot_count + slot_count / kSlotsPerSurplusNode;
   const bool needs_merge = slot_count > shard_count + shard_count / kNodesPerSurplusSlot;
-  return shard_count > 0 && needs_merge ? shard_count : slot_count;
+  return shard_count > 0 && (needs_split || needs_merge) ? shard_count : slot_count;
 }
 
 void CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition) {

@@ -15,7 +15,7 @@ using ReplicaSets = google::protobuf::RepeatedPtrField<wire::ReplicaSet>;
 // Balances `slot_count` slots over the shard nodes and their zones.
 ReplicaSets PlaceSlots(const wire::Placement& placement, size_t slot_count);
 
-// Returns `slot_count` if it is near enough to the best count for `shard_count` shard nodes.
+// Returns `shard_count`, as for a new cluster, or `slot_count` if that is near enough.
 size_t ChooseSlotCount(size_t slot_count, size_t shard_count);
 
 // Deletes the next slots if a node has failed, is stalled or full, or has changed its shard role.
