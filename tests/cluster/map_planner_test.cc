@@ -231,6 +231,18 @@ TEST(MapPlannerTest, ASplitWaitsForTheMemoryAndTheDiskSpaceOfBothSlotCounts) {
   EXPECT_EQ(model.placement.slots_size(), 9);
 }
 
+TEST(MapPlannerTest, NoSplitStartsWhileAllShardNodesOfAZoneAreFull) {
+  ClusterModel model(1, 3, /*zone_count=*/3);
+  model.forest_bytes = 1;  // So that other_bytes counts.
+  model.AddNodes(9);
+  for (NodeId node = 0; node < 12; node += 3) model.other_bytes[node] = 4 * kGibibyte;
+  for (int step = 0; step < 100; ++step) model.RunStep();
+  EXPECT_EQ(model.placement.founding_slot_count(), 0);
+  model.other_bytes.clear();
+  model.RunUntilSettled();
+  EXPECT_EQ(model.placement.slots_size(), 9);
+}
+
 TEST(MapPlannerTest, TheSlotCountFollowsTheShardNodesWithATolerance) {
   EXPECT_EQ(ChooseSlotCount(/*slot_count=*/3, /*shard_count=*/60), 60);
   EXPECT_EQ(ChooseSlotCount(/*slot_count=*/60, /*shard_count=*/66), 60);

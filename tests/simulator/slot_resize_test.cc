@@ -214,6 +214,31 @@ TEST(SlotResizeTest, NoFurtherWaveStartsAfterTheGraphHasTakenItsMemory) {
   scenario.CheckFinalState();
 }
 
+TEST(SlotResizeTest, FullNodesDoNotPreventASplitOntoOtherNodes) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)));
+  const auto get_slot_count = [&] { return scenario.cluster().GetPlacement().slots_size(); };
+  const auto add_shard = [&](double utilization) {
+    scenario.GetMachine(scenario.AddNode(NodeRoles{.shard = true}))
+        .SetMemoryUtilization(utilization);
+  };
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  for (NodeId node = 2; node < 5; ++node) scenario.GetMachine(node).SetMemoryUtilization(0.95);
+  for (int count = 0; count < 7; ++count) add_shard(0.95);
+  scenario.world().RunFor(5s);
+  EXPECT_EQ(get_slot_count(), 3);
+  EXPECT_THAT(scenario.monitor().status().problems,
+              testing::Contains(testing::HasSubstr("3 slots are too few for 10 shard nodes")));
+
+  for (int count = 0; count < 3; ++count) add_shard(0.1);
+  scenario.WaitUntil("the slots have split", [&] { return get_slot_count() == 13; });
+  for (NodeId node = 2; node < 12; ++node) scenario.GetMachine(node).SetMemoryUtilization(0.1);
+  const wire::NodeList list = scenario.WaitUntilSettled();
+  for (const wire::NodeList::Entry& entry : list.entries()) {
+    EXPECT_EQ(entry.slot_count(), GetRoles(entry.node()).shard ? 3 : 0);
+  }
+  scenario.CheckAllLinks();
+}
+
 TEST(SlotResizeTest, PutsCanBeRetriedIfTheNextSlotsHaveFilledANode) {
   SlotResizeScenario scenario(1);
   scenario.StartBlockedSplit();
@@ -255,17 +280,17 @@ TEST(SlotResizeTest, ACrashLoopOfAllShardNodesCancelsTheSplit) {
   scenario.CheckFinalState();
 }
 
-TEST(SlotResizeTest, NoSplitStartsWhileANodeWithoutAReplicaLacksDiskSpace) {
+TEST(SlotResizeTest, ANodeThatLacksDiskSpaceGetsNoNextSlot) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)));
   scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
-  Disk& disk = scenario.GetMachine(scenario.AddNode(NodeRoles{.shard = true})).disk();
-  const auto capacity_bytes = std::exchange(
-      disk.options().capacity_bytes, scenario.cluster().config().options.log.min_free_disk_bytes);
-  scenario.WaitUntilSettled();
-  EXPECT_EQ(scenario.cluster().GetPlacement().founding_slot_count(), 0);
-  disk.options().capacity_bytes = capacity_bytes;
-  scenario.WaitUntil("the slots have split",
-                     [&] { return scenario.cluster().GetPlacement().slots_size() == 4; });
+  const NodeId node = scenario.AddNode(NodeRoles{.shard = true});
+  scenario.GetMachine(node).disk().options().capacity_bytes =
+      scenario.cluster().config().options.log.min_free_disk_bytes;
+  scenario.WaitUntil("the split has begun",
+                     [&] { return !scenario.cluster().GetPlacement().next_slots().empty(); });
+  for (const wire::ReplicaSet& replicas : scenario.cluster().GetPlacement().next_slots()) {
+    EXPECT_THAT(replicas.home_nodes(), testing::Not(testing::Contains(node)));
+  }
 }
 
 TEST(SlotResizeTest, ALinkExportOutlastsItsSlots) {

@@ -47,6 +47,20 @@ std::string DescribeSlotCountChange(const wire::Placement& placement) {
                      has_switched ? placement.slots_size() : placement.next_slots_size());
 }
 
+// Returns nullopt unless shard nodes remain empty until the slots split.
+std::optional<std::string> DescribeMissingSplit(const wire::Placement& placement) {
+  const size_t shard_count = FindNodes(placement, &NodeRoles::shard).size();
+  if (placement.settings().slot_count() > 0 ||
+      shard_count <= kReplicaCount * placement.slots_size()) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{} slots are too few for {} shard nodes; they split once these are healthy and have the "
+      "free memory and disk space for a second copy of all replicas; if they lack it, add shard "
+      "nodes",
+      placement.slots_size(), shard_count);
+}
+
 // Appends the superseded nodes, and the services that report but do not work.
 void AppendNodeProblems(const ReportTable& reports, std::vector<std::string>& problems) {
   for (const NodeId node : reports.ListSupersededNodes()) {
@@ -151,6 +165,8 @@ HealthSummary SummarizeHealth(const ControlContext& context, const ReportTable& 
   if (IsChangingSlotCount(reports.placement())) {
     health.is_healthy = false;
     health.problems.push_back(DescribeSlotCountChange(reports.placement()));
+  } else if (const auto problem = DescribeMissingSplit(reports.placement())) {
+    health.problems.push_back(*problem);
   }
   health.problems.resize(std::min(health.problems.size(), kMaxProblemCount));
   return health;

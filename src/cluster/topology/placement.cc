@@ -328,22 +328,21 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
 
 std::set<NodeId> FindNodesLosingReplicas(const wire::Placement& placement, bool can_start_moves) {
   std::set<NodeId> nodes;
-  VisitReplicaSets(
-      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
-        // The node drops either this replica or those of the active slots.
-        if (service == ServiceKind::kShard && !IsActiveSlot(placement, slot)) {
-          return nodes.insert(replicas.nodes().begin(), replicas.nodes().end());
-        }
-        if (!can_start_moves && replicas.nodes_size() <= replicas.home_nodes_size()) return;
-        const auto role = service == ServiceKind::kForest ? &NodeRoles::forest : &NodeRoles::shard;
-        for (int index = 0; index < replicas.nodes_size(); ++index) {
-          const NodeId node = replicas.nodes(index);
-          const bool awaits_move = std::ranges::count(replicas.home_nodes(), node) > 0 &&
-                                   !(GetRoles(*FindNode(placement, node)).*role);
-          // PlanReplicaSet appends the members that leave.
-          if (awaits_move || index >= replicas.home_nodes_size()) nodes.insert(node);
-        }
-      });
+  VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {
+    // The slots of one count will be dropped, whether the change completes or is cancelled.
+    if (service == ServiceKind::kShard && IsChangingSlotCount(placement)) {
+      return nodes.insert(replicas.nodes().begin(), replicas.nodes().end());
+    }
+    if (!can_start_moves && replicas.nodes_size() <= replicas.home_nodes_size()) return;
+    const auto role = service == ServiceKind::kForest ? &NodeRoles::forest : &NodeRoles::shard;
+    for (int index = 0; index < replicas.nodes_size(); ++index) {
+      const NodeId node = replicas.nodes(index);
+      const bool awaits_move = std::ranges::count(replicas.home_nodes(), node) > 0 &&
+                               !(GetRoles(*FindNode(placement, node)).*role);
+      // PlanReplicaSet appends the members that leave.
+      if (awaits_move || index >= replicas.home_nodes_size()) nodes.insert(node);
+    }
+  });
   return nodes;
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/topology/slot_resizer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/topology/rebalancer.h"
 
@@ -48,36 +49,81 @@ std::map<NodeId, int> CountPendingReplicas(const ReplicaSets& slots) {
   return replica_counts;
 }
 
-bool HasMemoryForSlots(const wire::Placement& placement, const ReplicaSets& slots,
-                       double margin_factor, const ConditionSource& get_condition) {
-  double total_bytes = 0;
+// What one replica of a new slot needs.
+struct ReplicaSize {
+  double memory_bytes = 0;
+  double disk_bytes = 0;
+};
+
+ReplicaSize EstimateReplicaSize(const wire::Placement& placement, size_t slot_count,
+                                const ConditionSource& get_condition) {
+  double memory_bytes = 0;
+  double checkpoint_bytes = 0;
   for (const Slot slot : ListSlots(placement)) {
-    total_bytes += GetReplicaBytes(FindSlotReplicas(placement, slot), ServiceKind::kShard, slot,
-                                   get_condition);
+    const wire::ReplicaSet& replicas = FindSlotReplicas(placement, slot);
+    memory_bytes += GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition);
+    checkpoint_bytes +=
+        get_condition({replicas.nodes(0), ServiceKind::kShard}, slot).checkpoint_bytes;
   }
-  const double replica_bytes = margin_factor * total_bytes / slots.size();
+  // A new checkpoint, and the copies of its sources, which extend up to one old slot to each side.
+  return {memory_bytes / slot_count,
+          2 * checkpoint_bytes / slot_count + 2 * checkpoint_bytes / placement.slots_size()};
+}
+
+// The further replicas that `node` has the space for. It has a fractional part.
+double ComputeCapacity(const wire::Placement& placement, NodeId node, const ReplicaSize& size,
+                       const ConditionSource& get_condition) {
+  const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, Slot());
+  const double memory_bytes = static_cast<double>(condition.free_memory_bytes) -
+                              static_cast<double>(GetHeadroomBytes(*FindNode(placement, node)));
+  const double capacity = memory_bytes / std::max(size.memory_bytes, 1.0);
+  if (size.disk_bytes == 0) return capacity;
+  return std::min(capacity, condition.free_disk_bytes / size.disk_bytes);
+}
+
+bool HasSpaceForSlots(const wire::Placement& placement, const ReplicaSets& slots,
+                      const ReplicaSize& size, const ConditionSource& get_condition) {
   return std::ranges::all_of(CountPendingReplicas(slots), [&](const auto& entry) {
-    const auto [node, count] = entry;
-    return count * replica_bytes + GetHeadroomBytes(*FindNode(placement, node)) <
-           get_condition({node, ServiceKind::kShard}, Slot()).free_memory_bytes;
+    return entry.second <= ComputeCapacity(placement, entry.first, size, get_condition);
   });
 }
 
-bool HasDiskSpaceForSlots(const wire::Placement& placement, const ReplicaSets& slots,
-                          const ConditionSource& get_condition) {
-  double total_bytes = 0;
-  for (const Slot slot : ListSlots(placement)) {
-    const NodeId primary = FindSlotReplicas(placement, slot).nodes(0);
-    total_bytes += get_condition({primary, ServiceKind::kShard}, slot).checkpoint_bytes;
+// A lack of disk space needs no check, since it fails a download and so cancels the resize.
+bool HasMemoryForNextSlots(const wire::Placement& placement, const ConditionSource& get_condition) {
+  const ReplicaSize size =
+      EstimateReplicaSize(placement, placement.next_slots_size(), get_condition);
+  return HasSpaceForSlots(placement, placement.next_slots(), {size.memory_bytes}, get_condition);
+}
+
+size_t CountShardZones(const wire::Placement& placement) {
+  std::set<std::string_view> zones;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (GetRoles(node).shard) zones.insert(node.zone());
   }
-  // A new checkpoint, and the copies of its sources, which extend up to one old slot to each side.
-  const double replica_bytes =
-      2 * total_bytes / slots.size() + 2 * total_bytes / placement.slots_size();
-  return std::ranges::all_of(CountPendingReplicas(slots), [&](const auto& entry) {
-    const auto [node, count] = entry;
-    return count * replica_bytes <
-           get_condition({node, ServiceKind::kShard}, Slot()).free_disk_bytes;
-  });
+  return std::min(zones.size(), kReplicaCount);
+}
+
+// Uses the largest set of shard nodes that have the space for equal shares, so that a full node
+// does not prevent its own relief. The replicas spread to the other nodes after the switch. Returns
+// no slots if there is no such set, or if it lacks a zone that the replicas need.
+ReplicaSets PlaceSlotsByCapacity(wire::Placement placement, size_t slot_count,
+                                 const ReplicaSize& size, const ConditionSource& get_condition) {
+  std::multimap<double, wire::NodeInfo*> shards;  // By capacity.
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    if (!GetRoles(node).shard) continue;
+    shards.emplace(ComputeCapacity(placement, node.id(), size, get_condition), &node);
+  }
+  const size_t zone_count = CountShardZones(placement);
+  const size_t replica_count = std::min(kReplicaCount, shards.size());
+  for (; shards.size() >= replica_count && CountShardZones(placement) == zone_count;
+       shards.erase(shards.begin())) {
+    const auto [capacity, node] = *shards.begin();
+    if (capacity >= std::ceil(1.0 * replica_count * slot_count / shards.size())) {
+      return PlaceSlots(placement, slot_count);
+    }
+    SetRoles(*node, {});
+  }
+  return {};
 }
 
 bool StartResize(wire::Placement& placement, const ConditionSource& get_condition) {
@@ -92,12 +138,12 @@ bool StartResize(wire::Placement& placement, const ConditionSource& get_conditio
       !AreSlotsSettled(placement.slots(), get_condition)) {
     return false;
   }
-  ReplicaSets slots = PlaceSlots(placement, slot_count);
+  ReplicaSize size = EstimateReplicaSize(placement, slot_count, get_condition);
+  size.memory_bytes *= kMemoryMarginFactor;
+  ReplicaSets slots = PlaceSlotsByCapacity(placement, slot_count, size, get_condition);
   for (wire::ReplicaSet& replicas : slots) replicas.clear_nodes();
-  if (!HasMemoryForSlots(placement, slots, kMemoryMarginFactor, get_condition) ||
-      !HasDiskSpaceForSlots(placement, slots, get_condition)) {
-    return false;
-  }
+  // The zones can make the shares unequal.
+  if (slots.empty() || !HasSpaceForSlots(placement, slots, size, get_condition)) return false;
   *placement.mutable_next_slots() = std::move(slots);
   if (placement.founding_slot_count() == 0)
     placement.set_founding_slot_count(placement.slots_size());
@@ -167,7 +213,8 @@ void CancelObstructedResize(wire::Placement& placement, const ConditionSource& g
     for (const NodeId node : replicas.nodes()) {
       const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, slot);
       is_obstructed |= condition.is_failed || condition.is_stalled || condition.is_in_crash_loop ||
-                       (condition.is_healthy && condition.free_memory_bytes == 0);
+                       (!IsActiveSlot(placement, slot) && condition.is_healthy &&
+                        condition.free_memory_bytes == 0);
     }
   });
   if (is_obstructed) placement.clear_next_slots();
@@ -175,7 +222,7 @@ void CancelObstructedResize(wire::Placement& placement, const ConditionSource& g
 
 void CancelResizeWithoutMemory(wire::Placement& placement, const ConditionSource& get_condition) {
   if (!placement.next_slots().empty() && !IsWaveLoading(placement.next_slots(), get_condition) &&
-      !HasMemoryForSlots(placement, placement.next_slots(), /*margin_factor=*/1, get_condition)) {
+      !HasMemoryForNextSlots(placement, get_condition)) {
     placement.clear_next_slots();
   }
 }
@@ -192,7 +239,7 @@ bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condit
   if (CountPendingReplicas(next_slots).empty()) {
     placement.mutable_retired_slots()->Swap(placement.mutable_slots());
     placement.mutable_slots()->Swap(&next_slots);
-  } else if (HasMemoryForSlots(placement, next_slots, /*margin_factor=*/1, get_condition)) {
+  } else if (HasMemoryForNextSlots(placement, get_condition)) {
     StartWave(next_slots, max_loading_count);
   }
   return true;

@@ -18,8 +18,8 @@ ReplicaSets PlaceSlots(const wire::Placement& placement, size_t slot_count);
 // Returns `shard_count`, as for a new cluster, or `slot_count` if that is near enough.
 size_t ChooseSlotCount(size_t slot_count, size_t shard_count);
 
-// Deletes the next slots if a node has failed, is stalled or full, or has changed its shard role.
-// They would hold the log, or the memory that a repair needs.
+// Deletes the next slots if a node has failed, is stalled or has changed its shard role, or if one
+// with a next slot is full. They would hold the log, or the memory that a repair or a put needs.
 void CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition);
 
 // Deletes the next slots if AdvanceResize waits for memory.
