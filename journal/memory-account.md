@@ -64,6 +64,12 @@ Nine nodes of 500 MiB with 4.5M links lost a zone of three. Puts were then refus
 
 The cost is that a replica which would only just fit is not rebuilt. Its slot then keeps the log, as if no node had the memory.
 
+## Slot replicas that are loading
+
+A slot replica reserved its memory only once it was loaded. Until then just the leader's plan counted it, so puts, snapshots and reads could take that memory.
+The node cannot know the size before it has a checkpoint. So the leader extrapolates the number of links from the serving replicas, and sends it with each reply to a report.
+A replica reserves its share from its assignment on. While no replica serves, as after a restart of all nodes, there is no such number and no reservation.
+
 ## Still open
 
 In one full test run, a full node of 200 MiB peaked at 203 MiB under requests of 34,000 reprices; six earlier runs had peaked at 166 to 177.
