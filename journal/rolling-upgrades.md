@@ -73,6 +73,8 @@ is probing it or hears from it.
 | No change, in those runs | 26 to 97 | 26 to 83 |
 
 With SIGKILL instead of SIGTERM, one run of 8 nodes had 348 ms.
+Single runs with SIGTERM, at a load average of 120, had 183 ms for 5M sites on 3 nodes, and 292 ms for 500,000 sites on 24 nodes.
+There one restart of 24 exceeded 130 ms, for an unknown cause. Separate machines and 64 nodes were not measured.
 
 ## Limits
 
