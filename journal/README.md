@@ -238,7 +238,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
 - [bug-shifted-row](bug-shifted-row.md): A row with one extra field was stored if its last field was empty
-- [bug-small-nodes-and-default-requests](bug-small-nodes-and-default-requests.md): Five defects of nodes with too little memory, of which one is open
+- [bug-small-nodes-and-default-requests](bug-small-nodes-and-default-requests.md): Five defects of nodes with too little memory
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
 - [bug-truncated-pipe](bug-truncated-pipe.md): A pipe that ended inside its last cost stored the first digits

@@ -22,10 +22,21 @@ Two equal nodes of that size peaked at 2,523 to 2,905 MiB.
 
 **Test.** `test_puts_are_refused_before_a_serving_forest_replica_is_stopped`.
 
-## Open: an outgrown replica exceeds its limit before it stops
+## An outgrown replica exceeded its limit before it stopped
 
-It checks its memory between the steps of its replay, and those follow the epochs of the larger node. With requests of 100,000 puts or a bulk run, nodes of 60, 100 and 200 MiB peaked at
-79, 104 and 210 to 228 MiB. A fix must reserve the memory before it reads and applies the records. A node that downloads an oversized checkpoint stays within its limit.
+**Cause.** It checked its memory between the steps of its replay, and those follow the epochs of the larger node. With requests of 100,000 puts or a bulk run, nodes of 60, 100 and 200 MiB peaked at
+79, 104 and 210 to 228 MiB. A node that downloads an oversized checkpoint stayed within its limit.
+
+| Option | Outcome |
+|---|---|
+| Reserve two sites for each put that is read | Not built: it would stop replicas of dense graphs that fit |
+| Count the new sites of each delta first | Not built: a bulk run has no such delta, and decoding takes memory too |
+| Learn the serving replicas' site count from the reply to a report | Built. A starting replica has that reply before it loads anything. |
+
+After a pause the first read of the log can overtake that reply. So a smaller node that has lost contact with the log applies nothing until a later report is answered.
+That delays its catch-up by about one report interval. Nodes of equal size do not wait. The check covers the graph's sites, not the temporary memory of the missed epochs.
+
+**Test.** `test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs`. Before, its node of 60 MiB peaked at up to 80 MiB, after a kill and after a pause.
 
 ## `apply` repeated a batch that cannot fit
 

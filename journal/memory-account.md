@@ -75,3 +75,14 @@ A replica reserves its share from its assignment on. While no replica serves, as
 In one full test run, a full node of 200 MiB peaked at 203 MiB under requests of 34,000 reprices; six earlier runs had peaked at 166 to 177.
 The memory of an epoch is an estimate that the admission compares with reports, and no reservation. `test_largest_reprice_requests_stay_within_a_small_memory_limit`
 is therefore an expected failure again. Its refusal of 100,000 updates must still hold.
+
+Three guesses at the cause were wrong. Each row has eight runs of that test's workload on an overloaded machine.
+
+| Change | Peak in MiB |
+|---|---|
+| None | 171 to 202 |
+| One malloc arena | 168 to 200 |
+| A delta waits for an overdue rebuild, as in a replay | 173 to 198 |
+| A delta waits for any rebuild | 175 to 197 |
+
+The peak follows the number of links that the import was granted: at most 178 MiB with 360,000, and 184 to 198 with 420,000. Which allocation exceeds its estimate is unknown.

@@ -23,7 +23,8 @@ ForestService::Components::Components(ForestService& service, std::unique_ptr<Fo
                                       const LogBounds& start_bounds)
     : replica(service, *service.checkpointer_, std::move(forest), start_bounds,
               {.on_progress = [&service] { service.HandleProgress(); },
-               .on_log_discontinued = [&service] { service.RecoverReplica(); }}),
+               .on_log_discontinued = [&service] { service.RecoverReplica(); },
+               .can_catch_up = std::bind_front(&ForestService::CanCatchUp, &service)}),
       epochs(service, replica),
       label_server(service.rpc(), replica.pipeline().state()) {}
 
@@ -32,7 +33,9 @@ ForestService::ForestService(Runtime& runtime, NodeContext& context, PublishedVi
 
 ForestService::~ForestService() { published_view_.SetReplica({}); }
 
-void ForestService::HandleReportReply(const wire::ReportReply& /*reply*/) {
+void ForestService::HandleReportReply(const wire::ReportReply& reply) {
+  serving_site_count_ = reply.serving_site_count();
+  serving_site_count_time_ = report_send_time();
   const bool is_assigned = FindReplica(placement().forest(), node()).has_value();
   if (is_assigned && !checkpointer_) {
     checkpointer_ = std::make_unique<Checkpointer>(
@@ -58,6 +61,8 @@ void ForestService::StopReplica() {
 }
 
 bool ForestService::ReserveSites(uint64_t site_count) {
+  // A single epoch of the catch-up can add more sites than fit.
+  site_count = std::max(site_count, serving_site_count_);
   if (site_count <= reserved_site_count_ || !IsLargerNodeServing()) return true;
   // The surplus covers the next read of the log, and saves a measurement in most epochs.
   const uint64_t surplus_count = runtime().GetMemoryLimitBytes() / 64 / kMemoryBytesPerNewSite;
@@ -77,6 +82,11 @@ bool ForestService::ReserveSites(uint64_t site_count) {
     is_outgrown_ = true;
   }));
   return false;
+}
+
+bool ForestService::CanCatchUp(TimePoint outage_end_time) {
+  return !IsLargerNodeServing() || (serving_site_count_time_ >= outage_end_time &&
+                                    ReserveSites(components_->replica.CountSites()));
 }
 
 bool ForestService::IsLargerNodeServing() const {
@@ -107,7 +117,8 @@ void ForestService::RetryRecovery(const Error& cause) {
 }
 
 void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
-  if (point.reader && !ReserveSites(point.reader->file_bytes() / kCheckpointBytesPerSite)) return;
+  if (!ReserveSites(point.reader ? point.reader->file_bytes() / kCheckpointBytesPerSite : 0))
+    return;
   RunDiskTask<std::unique_ptr<Forest>>(
       runtime(), wire::INTERNAL,
       [reader = point.reader, header = point.GetHeader()] {

@@ -49,6 +49,8 @@ class ForestService : public Member {
   // The log admits puts by the memory of the serving replicas, so the graph can outgrow a smaller
   // node while that is silent. Returns false, and stops the replica, if it must not catch up.
   bool ReserveSites(uint64_t site_count);
+  // A smaller node first learns how far the graph has grown during its outage.
+  bool CanCatchUp(TimePoint outage_end_time);
   bool IsLargerNodeServing() const;
   void HandleProgress();
   void PublishReplica();
@@ -59,6 +61,8 @@ class ForestService : public Member {
   std::unique_ptr<Checkpointer> checkpointer_;  // Null unless a replica is assigned.
   std::optional<TimePoint> rebuild_time_;       // When to stop waiting for a peer's checkpoint.
   uint64_t reserved_site_count_ = 0;
+  uint64_t serving_site_count_ = 0;    // From the last ReportReply.
+  TimePoint serving_site_count_time_;  // When the report for that reply was sent.
   bool is_outgrown_ = false;  // The replica is stopped for as long as a larger node serves.
   std::unique_ptr<ForestRebuild> rebuild_;
   std::unique_ptr<Components> components_;

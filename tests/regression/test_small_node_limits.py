@@ -6,7 +6,6 @@ import pytest
 import spantree
 from cluster_processes import TIMEOUT_S
 from fault_cluster import wait_for_result
-from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 from test_buffer_memory import fill_with_path_graph
 
@@ -31,11 +30,10 @@ def test_puts_are_refused_before_a_serving_forest_replica_is_stopped(make_cluste
     assert read_peak_mib(cluster, 1) <= limit_mib
 
 
-@mark_known_issue(
-    "the replica checks its memory only after it has replayed a batch", is_strict=False
-)
+@pytest.mark.parametrize("mode", ["--bulk", "--no-bulk"])
+@pytest.mark.parametrize("outage", ["killed", "paused"])
 def test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs(
-    make_cluster, tmp_path
+    make_cluster, tmp_path, mode, outage
 ):
     limit_mib = 60
     rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(800_000))
@@ -46,14 +44,19 @@ def test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs(
         1: ["--role", "forest", "--memory-limit", f"{limit_mib}MiB"],
     }
     cluster.start_and_wait(cluster.members)
-    cluster.kill_nodes([1])
-    result = cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", nodes=[0])
+    if outage == "killed":
+        cluster.kill_nodes([1])
+    else:
+        cluster.pause_node(1)
+    result = cluster.run_command("import", tmp_path / "graph.csv", mode, nodes=[0])
     assert result.returncode == 0, result.stderr
 
-    cluster.start_nodes([1])
+    if outage == "killed":
+        cluster.start_nodes([1])
+    else:
+        cluster.resume_node(1)
     wait_for_result(lambda: "do not fit into" in cluster.read_log(1), "node 1 stops its replica")
-    peak_mib = read_peak_mib(cluster, 1)
-    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+    assert read_peak_mib(cluster, 1) <= limit_mib
 
 
 def test_batch_that_cannot_fit_fails_long_before_the_timeout(make_cluster, tmp_path):

@@ -49,6 +49,10 @@ void ForestReplica::ReadLog() {
   bulk_follower_.LimitRead(*view(), request);
   service_.log().Read(request, lifetime_.Guard([this](Result<ReadResult> records) {
     if (!ContinuesReplica(records)) return Task(listener_.on_log_discontinued)();
+    if (records && MustDeferRecords()) {
+      return service_.runtime().Schedule(service_.timeouts().retry_delay,
+                                         lifetime_.Guard([this] { ReadLog(); }));
+    }
     if (records) return HandleRecords(*records);
     ReadLog();
     HandleProgress();
@@ -62,7 +66,14 @@ bool ForestReplica::ContinuesReplica(const Result<ReadResult>& records) {
   return code != wire::HISTORY_TRUNCATED && code != wire::INVALID_ARGUMENT;
 }
 
+bool ForestReplica::MustDeferRecords() {
+  if (!log_contact_time_ || HasLogContact()) return false;
+  if (!outage_end_time_) outage_end_time_ = service_.runtime().GetTime();
+  return !listener_.can_catch_up(*outage_end_time_);
+}
+
 void ForestReplica::HandleRecords(ReadResult& records) {
+  outage_end_time_.reset();
   log_contact_time_ = service_.runtime().GetTime();
   checkpointer_.RecordProgress();
   if (!records.updates.empty()) last_update_time_ = *log_contact_time_;
@@ -164,6 +175,7 @@ void ForestReplica::FillReport(wire::ServiceReport& report) const {
   replica.set_is_serving(IsCurrent());
   replica.set_version(view()->GetVersion().value);
   replica.set_replayed_version(view()->GetVersion().value);
+  replica.set_site_count(CountSites());
   replica.set_memory_bytes(CountSites() * kMemoryBytesPerSite + service_.options().history_bytes);
   replica.set_accounted_version(
       bulk_follower_.GetCountedVersion().value_or(view()->GetVersion()).value);

@@ -14,6 +14,9 @@ class ForestReplica {
   struct Listener {
     Task on_progress;          // After each read from the log, and each change of the ForestState.
     Task on_log_discontinued;  // The log no longer continues this forest. May destroy the replica.
+    // Whether to apply the records of an outage that ended at the given time, or to read them
+    // again.
+    std::function<bool(TimePoint)> can_catch_up;
   };
 
   // The replica answers nothing before it reaches the last epoch of `start_bounds`.
@@ -51,6 +54,7 @@ class ForestReplica {
   bool PrefersLeader() const;
   void ReadLog();
   static bool ContinuesReplica(const Result<ReadResult>& records);
+  bool MustDeferRecords();
   void HandleRecords(ReadResult& records);
   void ApplyBulkDelta(const DeltaRecord& delta);
   void HandleProgress();
@@ -68,6 +72,7 @@ class ForestReplica {
   uint64_t last_epoch_update_count_ = 0;
   TimePoint last_update_time_;
   std::optional<TimePoint> log_contact_time_;
+  std::optional<TimePoint> outage_end_time_;  // Set while records are deferred.
   std::optional<Milestone> next_milestone_;
   Epoch progress_epoch_;  // Of the view at the last HandleProgress.
   bool has_caught_up_ = false;
