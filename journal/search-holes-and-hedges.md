@@ -62,12 +62,17 @@ Two changes affect only clusters:
 `bench/run.sh WORKLOAD --sites 5000000` on three nodes, all verified. The data directories were on tmpfs, since other work saturated the disk, so **`fsync` cost nothing**.
 The machine's load was 100 to 185, and the nodes had a raised priority. Lags are p50, p99 and p99.9.
 
-| `price-regions` | Before all changes | After |
+| Two alternating rounds of 15 s | Before all changes | After |
 |---|---|---|
-| Two alternating rounds of 15 s | 111, 240, 268; 212, 594, 668 | 32, 144, 177; 38, 131, 176 |
-| Cores of the busiest node | 3.4; 3.8 | 2.7; 3.1 |
+| `price-regions` | 111, 240, 268; 212, 594, 668 | 32, 144, 177; 38, 131, 176 |
+| Cores of its busiest node | 3.4; 3.8 | 2.7; 3.1 |
+| `tree-raises` | 18, 61, 76; 18, 43, 51 | 14, 41, 56; 15, 47, 77 |
+| Cores of its busiest node | 2.1; 2.3 | **2.5; 2.4** |
 
-The new program also has that period's changes to the forest. In two single runs of 20 s at a load of 108, the forked search alone lowered the mean wait for a busy shard from
+So `tree-raises` has a lower median at this size, no clear change in its tail, and **more CPU time**. The likely causes are the standbys' indexes, the earlier relabellings and the
+more frequent epochs; they were not separated.
+
+The new program also has that period's changes to the forest. In two single `price-regions` runs of 20 s at a load of 108, the forked search alone lowered the mean wait for a busy shard from
 1.6 to 0.5 ms per epoch, and the lags from 20, 56, 90 to 18, 59, 78. That wait was then the largest stage of 1 of the 14 slowest epochs. **The target of 50 ms is not met.**
 
 
