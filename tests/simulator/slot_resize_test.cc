@@ -1,6 +1,7 @@
 // Slots split and merge under a checked workload. The final check reads every link.
 #include <gmock/gmock.h>
 
+#include "cluster/topology/sizing.h"
 #include "cluster/topology/slot_table.h"
 #include "io/checkpoint_file.h"
 #include "simulator/recovery_scenario.h"
@@ -237,6 +238,35 @@ TEST(SlotResizeTest, FullNodesDoNotPreventASplitOntoOtherNodes) {
     EXPECT_EQ(entry.slot_count(), GetRoles(entry.node()).shard ? 3 : 0);
   }
   scenario.CheckAllLinks();
+}
+
+// The nodes have the memory for the estimates, but their first next slot fills them.
+TEST(SlotResizeTest, ASplitThatNeverFitsIsNotRepeatedForever) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)), /*seed=*/1,
+                    {.link_count = 3000});
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  constexpr double kLimitBytes = uint64_t{4} << 30;
+  constexpr double kFreeBytes = 600'000;  // Beyond the headroom; the replicas need about 200,000.
+  const double idle_utilization = 0.9 - (kMaxRequestMemoryBytes + kFreeBytes) / kLimitBytes;
+  scenario.AddNode(NodeRoles{.shard = true});
+  int start_count = 0;
+  Duration last_start_time{};
+  bool is_splitting = false;
+  for (int step = 0; step < 600; ++step) {
+    const bool was_splitting =
+        std::exchange(is_splitting, !scenario.cluster().GetPlacement().next_slots().empty());
+    if (is_splitting && !was_splitting) {
+      ++start_count;
+      last_start_time = scenario.world().GetTime();
+    }
+    for (NodeId node = 2; node < 6; ++node) {
+      scenario.GetMachine(node).SetMemoryUtilization(is_splitting ? 0.95 : idle_utilization);
+    }
+    scenario.world().RunFor(100ms);
+  }
+  EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 3);
+  EXPECT_GE(start_count, 1);
+  EXPECT_GT(scenario.world().GetTime() - last_start_time, 20s);
 }
 
 TEST(SlotResizeTest, PutsCanBeRetriedIfTheNextSlotsHaveFilledANode) {

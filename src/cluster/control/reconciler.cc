@@ -125,9 +125,11 @@ void Reconciler::Reconcile() {
   ClusterHealth health = GetHealth(placement);
   health.get_condition = std::cref(get_cached_condition);
   PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
-  if (unchanged_interval_count_ == kIntervalsBetweenMoves && CheckMemoryBlock(placement, health)) {
-    CancelResizeWithoutMemory(next, get_cached_condition);
+  if (unchanged_interval_count_ == kIntervalsBetweenMoves && CheckMemoryBlock(placement, health) &&
+      IsResizeOutOfMemory(next, get_cached_condition)) {
+    next.clear_next_slots();
   }
+  RecordCancelledResize(placement, next);
   retained_node_ = FindRetainedNode(next, get_cached_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
@@ -142,6 +144,17 @@ void Reconciler::Reconcile() {
     ReportBlockedChange(placement, witnessed.commit_index());
   } else {
     blocked_index_.reset();
+  }
+}
+
+void Reconciler::RecordCancelledResize(const wire::Placement& placement,
+                                       const wire::Placement& next) {
+  const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
+  if (std::exchange(last_shard_count_, shard_count) != shard_count ||
+      !next.retired_slots().empty()) {
+    cancelled_revisions_.clear();
+  } else if (next.next_slots().empty() && IsResizeOutOfMemory(placement, get_condition_)) {
+    cancelled_revisions_.insert(placement.revision());
   }
 }
 
@@ -186,7 +199,8 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, get_condition_, context_.options};
+  return {get_health, get_condition_, context_.options,
+          static_cast<int>(cancelled_revisions_.size())};
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {

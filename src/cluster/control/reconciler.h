@@ -44,6 +44,8 @@ class Reconciler {
   std::string DescribeBlockedChange(const wire::Placement& placement) const;
 
  private:
+  // `next` is the plan that follows `placement`.
+  void RecordCancelledResize(const wire::Placement& placement, const wire::Placement& next);
   // True if it has found a block that the release of the nodes' free pages has not ended.
   bool CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health);
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
@@ -70,6 +72,11 @@ class Reconciler {
   TimePoint memory_request_end_ = TimePoint::min();
   TimePoint admin_memory_end_ = TimePoint::min();  // Of the last release for an AdminRequest.
   uint64_t memory_block_count_ = 0;                // Consecutive checks that have found a block.
+  // The maps whose next slots were cancelled for memory, since the number of shard nodes or of
+  // slots last changed. A plan is repeated until it is committed, so a counter would count one
+  // twice.
+  std::set<uint64_t> cancelled_revisions_;
+  size_t last_shard_count_ = 0;
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -236,7 +236,8 @@ void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool s
         std::max(placement.slots_size(), placement.next_slots_size()) / kSlotsPerConcurrentMove);
     RebalanceForest(placement, health.get_condition);
     // The next slots are placed in balance, so the active ones move only to free memory for them.
-    if (!AdvanceResize(placement, health.get_condition, max_loading_count)) {
+    if (!AdvanceResize(placement, health.get_condition, max_loading_count,
+                       health.cancelled_resize_count)) {
       RebalanceSlots(placement, health.get_condition, max_loading_count);
       UnblockRoleExchange(placement, health.get_condition);
     }

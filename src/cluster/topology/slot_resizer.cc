@@ -12,7 +12,7 @@ namespace {
 // primary, whereas a surplus slot makes one node search twice.
 constexpr size_t kSlotsPerSurplusNode = 10;
 constexpr size_t kNodesPerSurplusSlot = 20;
-// For the puts during the resize, and so that a cancelled one does not start again at once.
+// For the puts during the resize, and for the memory that a node needs besides the links.
 constexpr double kMemoryMarginFactor = 1.25;
 
 std::vector<NodeId> ListHomeNodes(const ReplicaSets& slots) {
@@ -126,7 +126,18 @@ ReplicaSets PlaceSlotsByCapacity(wire::Placement placement, size_t slot_count,
   return {};
 }
 
-bool StartResize(wire::Placement& placement, const ConditionSource& get_condition) {
+bool IsNextReplicaOnFullNode(const wire::Placement& placement,
+                             const ConditionSource& get_condition) {
+  return std::ranges::any_of(placement.next_slots(), [&](const wire::ReplicaSet& replicas) {
+    return std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
+      const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, Slot());
+      return condition.is_healthy && condition.free_memory_bytes == 0;
+    });
+  });
+}
+
+bool StartResize(wire::Placement& placement, const ConditionSource& get_condition,
+                 int cancelled_count) {
   const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
   const size_t slot_count = ChooseSlotCount(placement.slots_size(), shards.size());
   // Missing replicas and the removal of a node are more urgent, and moves provide both sooner.
@@ -139,7 +150,7 @@ bool StartResize(wire::Placement& placement, const ConditionSource& get_conditio
     return false;
   }
   ReplicaSize size = EstimateReplicaSize(placement, slot_count, get_condition);
-  size.memory_bytes *= kMemoryMarginFactor;
+  size.memory_bytes *= std::pow(kMemoryMarginFactor, 1 + cancelled_count);
   ReplicaSets slots = PlaceSlotsByCapacity(placement, slot_count, size, get_condition);
   for (wire::ReplicaSet& replicas : slots) replicas.clear_nodes();
   // The zones can make the shares unequal.
@@ -212,28 +223,28 @@ void CancelObstructedResize(wire::Placement& placement, const ConditionSource& g
   VisitAssignedSlots(placement, [&](const wire::ReplicaSet& replicas, Slot slot) {
     for (const NodeId node : replicas.nodes()) {
       const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, slot);
-      is_obstructed |= condition.is_failed || condition.is_stalled || condition.is_in_crash_loop ||
-                       (!IsActiveSlot(placement, slot) && condition.is_healthy &&
-                        condition.free_memory_bytes == 0);
+      is_obstructed |= condition.is_failed || condition.is_stalled || condition.is_in_crash_loop;
     }
   });
-  if (is_obstructed) placement.clear_next_slots();
+  if (is_obstructed || IsNextReplicaOnFullNode(placement, get_condition))
+    placement.clear_next_slots();
 }
 
-void CancelResizeWithoutMemory(wire::Placement& placement, const ConditionSource& get_condition) {
-  if (!placement.next_slots().empty() && !IsWaveLoading(placement.next_slots(), get_condition) &&
-      !HasMemoryForNextSlots(placement, get_condition)) {
-    placement.clear_next_slots();
-  }
+bool IsResizeOutOfMemory(const wire::Placement& placement, const ConditionSource& get_condition) {
+  if (placement.next_slots().empty()) return false;
+  return IsNextReplicaOnFullNode(placement, get_condition) ||
+         (!IsWaveLoading(placement.next_slots(), get_condition) &&
+          !HasMemoryForNextSlots(placement, get_condition));
 }
 
 bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condition,
-                   int max_loading_count) {
+                   int max_loading_count, int cancelled_count) {
   if (!placement.retired_slots().empty()) {
     placement.clear_retired_slots();
     return true;
   }
-  if (placement.next_slots().empty() && !StartResize(placement, get_condition)) return false;
+  if (placement.next_slots().empty() && !StartResize(placement, get_condition, cancelled_count))
+    return false;
   ReplicaSets& next_slots = *placement.mutable_next_slots();
   if (IsWaveLoading(next_slots, get_condition)) return true;
   if (CountPendingReplicas(next_slots).empty()) {

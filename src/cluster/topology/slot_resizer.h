@@ -22,14 +22,15 @@ size_t ChooseSlotCount(size_t slot_count, size_t shard_count);
 // with a next slot is full. They would hold the log, or the memory that a repair or a put needs.
 void CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition);
 
-// Deletes the next slots if AdvanceResize waits for memory.
-void CancelResizeWithoutMemory(wire::Placement& placement, const ConditionSource& get_condition);
+// True if a node with a next slot is full, or if AdvanceResize waits for memory.
+bool IsResizeOutOfMemory(const wire::Placement& placement, const ConditionSource& get_condition);
 
 // Starts a resize or takes its next step, which loads up to `max_loading_count` slots. That step
 // waits while the remaining slots do not fit into the memory, since the graph may have grown.
 // Returns false if no resize is in progress, and none is needed or has the healthy nodes and the
-// space to start.
+// space to start. Each of the `cancelled_count` earlier attempts raises the memory for a start,
+// since it has shown that the estimate is too low.
 bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condition,
-                   int max_loading_count);
+                   int max_loading_count, int cancelled_count);
 
 }  // namespace spantree
