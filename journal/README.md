@@ -183,6 +183,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-bulk-backoff-lost-at-election](bug-bulk-backoff-lost-at-election.md): A new leader forgot the backoff between bulk runs
 - [bug-bulk-commit-timer-ends](bug-bulk-commit-timer-ends.md): A bulk run was never committed
 - [bug-bulk-memory-overrun](bug-bulk-memory-overrun.md): A bulk run exceeded the memory limit
+- [bug-bulk-run-ends-while-puts-await-memory](bug-bulk-run-ends-while-puts-await-memory.md): Bulk runs ended at their idle timeout while the client had rows to send
 - [bug-bulk-write-invisible](bug-bulk-write-invisible.md): Reads missed bulk writes that had got status 200
 - [bug-ca-replacement-fails-writes](bug-ca-replacement-fails-writes.md): The replacement of the CA lost messages, and an untrusted peer kept receiving
 - [bug-census-waits-for-removed-nodes](bug-census-waits-for-removed-nodes.md): A restart waited for nodes whose removal was complete

@@ -356,6 +356,69 @@ TEST(BulkRunTest, ForestReservesTheMemoryForTheSitesOfAnOpenRun) {
             kPutCount * kMemoryBytesPerSite);
 }
 
+// Stores up to 600,000 puts while one forest replica with `free_bytes` finishes no job. Returns the
+// number of puts before the first refusal.
+uint64_t StorePutsAheadOfSlowForest(double free_bytes, bool has_new_sites) {
+  constexpr uint64_t kPutsPerRequest = 20'000;
+  constexpr NodeId kSlowForest = kFirstForest + 2;
+  ClusterConfig config = MakeBulkConfig();
+  config.options.min_bulk_batch_updates = 1'000'000;
+  config.options.log.max_backlog_updates = kPutsPerRequest;
+  const double max_utilization = config.options.max_memory_utilization;
+  BulkScenario scenario(std::move(config));
+  Machine& machine = scenario.GetMachine(kSlowForest);
+  machine.SetMemoryUtilization(max_utilization - free_bytes / (uint64_t{4} << 30));
+  machine.SetMaxLaneDelay(Lane::kCompute, 1'000'000s);
+  uint64_t put_count = 0;
+  for (; put_count < 600'000; put_count += kPutsPerRequest) {
+    scenario.world().RunFor(1s);
+    std::vector<Update> puts;
+    for (uint64_t id = 1000 + put_count; puts.size() < kPutsPerRequest; ++id) {
+      const uint64_t site = 2 * (has_new_sites ? id : id % 100);
+      puts.push_back(Update::MakePut({LinkId(id), SiteId(site), SiteId(site + 1), Cost()}));
+    }
+    const RequestId id =
+        scenario.client().history().AddRequest(std::move(puts), {}, 0, BulkRole::kContinuation);
+    if (!scenario.Write(0, id)) break;
+  }
+  return put_count;
+}
+
+TEST(BulkRunTest, SlowForestReplicaDelaysNoPutsBetweenKnownSites) {
+  EXPECT_EQ(StorePutsAheadOfSlowForest(/*free_bytes=*/50e6, /*has_new_sites=*/false), 600'000);
+}
+
+TEST(BulkRunTest, SlowForestReplicaLimitsNewSitesToItsFreeMemory) {
+  // The limit is checked before each request, so one request can exceed it.
+  const uint64_t put_count =
+      StorePutsAheadOfSlowForest(/*free_bytes=*/50e6, /*has_new_sites=*/true);
+  EXPECT_NEAR(put_count, 50e6 / (2 * kMemoryBytesPerNewSite), 20'000);
+}
+
+TEST(BulkRunTest, IdleTimeoutExcludesTheTimeUntilThePutsAreCounted) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
+  config.options.bulk_idle_timeout = 3s;
+  BulkScenario scenario(std::move(config));
+  const uint64_t epoch_count = scenario.CountEpochs();
+  Machine& forest = scenario.GetMachine(1);
+  const uint64_t array_bytes = forest.GetPeakArrayBytes(ServiceKind::kForest);
+  const auto are_sites_counted = [&] {
+    return forest.GetPeakArrayBytes(ServiceKind::kForest) != array_bytes;
+  };
+  forest.SetMaxLaneDelay(Lane::kCompute, 100s);
+  scenario.StorePuts(
+      {Update::MakePut({LinkId(900'000), SiteId(900'001), SiteId(900'002), Cost()})});
+  scenario.world().RunFor(4s);
+  ASSERT_FALSE(are_sites_counted());
+  forest.SetMaxLaneDelay(Lane::kCompute, std::chrono::milliseconds(1));
+  scenario.WaitUntil("the forest has counted the sites", are_sites_counted, 200s);
+  scenario.world().RunFor(1s);
+
+  scenario.WaitUntilVisible(scenario.EndRun());
+  EXPECT_EQ(scenario.CountEpochs(), epoch_count + 1);
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, FullRunThatReplacesATreeLinkAwaitsNoCheckpoint) {
   ClusterConfig config = MakeBulkConfig();
   config.options.log.max_bulk_run_updates = 1;  // Each run has two requests.

@@ -96,12 +96,13 @@ BulkRun::BulkRun(ServiceContext& service, Version base_version,
       queue_start_version_(base_version),
       start_time_(service.runtime().GetTime()),
       last_record_time_(start_time_),
+      idle_start_time_(start_time_),
       tree_(std::make_shared<Tree>(Tree{.merged_version = base_version})) {}
 
 bool BulkRun::HasIdleTimeoutExpired() const {
   const auto factor =
       static_cast<int64_t>(std::max<uint64_t>(site_count_ / kSitesPerIdleTimeout, 1));
-  return service_.runtime().GetTime() - last_record_time_ >
+  return service_.runtime().GetTime() - idle_start_time_ >
          service_.options().bulk_idle_timeout * factor;
 }
 
@@ -123,7 +124,7 @@ bool BulkRun::IncludesRecord(const UpdateRecord& record) const {
 
 void BulkRun::AddRecord(UpdateRecord record) {
   version_ = record.version;
-  last_record_time_ = service_.runtime().GetTime();
+  idle_start_time_ = last_record_time_ = service_.runtime().GetTime();
   if (record.bulk_role == BulkRole::kEnd || version_ == committed_version_) EndRun();
   queue_.push_back(std::move(record));
 }
@@ -172,6 +173,8 @@ void BulkRun::StartJobIfDue(const std::shared_ptr<const ForestView>& base, bool 
         if (tree->kruskal) site_count_ = tree->kruskal->site_count();
         if (tree->forest) site_count_ = tree->forest->GetView()->GetSummary().site_count;
         counted_version_ = queue_start_version_;
+        // The log leader may have refused the client's puts until these were counted.
+        if (!tree->forest) idle_start_time_ = tree->job_end_time;
         if (!tree->is_refused) {
           if (has_backlog) StartJobIfDue(base, /*is_idle=*/false);
           return;

@@ -60,6 +60,7 @@ class BulkRun {
   Version counted_version_ = base_version_;
   const TimePoint start_time_;
   TimePoint last_record_time_;
+  TimePoint idle_start_time_;   // The last record, or the end of the last job that built no forest.
   std::shared_ptr<Tree> tree_;  // Null while a job has it.
   Lifetime lifetime_;
 };

@@ -68,6 +68,53 @@ std::set<NodeId> FindSmallForestNodes(const wire::Placement& placement) {
   return nodes;
 }
 
+// The free memory of a node that has allowed for the puts through `accounted_version`.
+struct FreeMemory {
+  Version accounted_version;
+  uint64_t byte_count;
+};
+
+// All forest replicas find the same sites in a bulk run. So one whose jobs are slow is charged what
+// a faster one has measured for the puts between them, instead of two new sites per put. This
+// excludes a node with slots, whose free memory must also hold the links of those puts.
+FreeMemory GetFreeMemory(const ReportTable& reports, NodeId node,
+                         const wire::ServiceReport& service, const wire::ReplicaReport& replica) {
+  FreeMemory memory{Version(replica.accounted_version()), service.free_memory_bytes()};
+  const wire::Placement& placement = reports.placement();
+  if (static_cast<ServiceKind>(service.service()) != ServiceKind::kForest ||
+      GetRoles(*FindNode(placement, node)).shard) {
+    return memory;
+  }
+  const auto get_max_history_bytes = [&](NodeId id) -> double {
+    return GetMaxHistoryBytes(FindNode(placement, id)->memory_bytes());
+  };
+  for (const NodeId peer_node : placement.forest().nodes()) {
+    const Address address{peer_node, ServiceKind::kForest};
+    const wire::ReplicaReport* peer = reports.FindReport(address, Slot());
+    if (peer == nullptr || peer->version() != replica.version() ||
+        peer->accounted_version() <= memory.accounted_version.value) {
+      continue;
+    }
+    const ReportTable::ServiceState& peer_state = reports.services().at(address);
+    if (!reports.IsReachable(peer_state)) continue;
+    // memory_bytes includes the history, which may be smaller on a smaller node.
+    const double site_bytes =
+        1.0 * peer->memory_bytes() - replica.memory_bytes() +
+        std::max(get_max_history_bytes(node) - get_max_history_bytes(peer_node), 0.0);
+    const double growth_bytes = std::max(
+        {0.0, site_bytes / kMemoryBytesPerSite * kMemoryBytesPerNewSite,
+         1.0 * peer_state.report.required_memory_bytes() - service.required_memory_bytes()});
+    // Otherwise the worst case is the better bound.
+    const uint64_t put_count = peer->accounted_version() - replica.accounted_version();
+    if (growth_bytes >=
+        std::min(service.free_memory_bytes(), put_count * 2 * kMemoryBytesPerNewSite))
+      continue;
+    memory = {Version(peer->accounted_version()),
+              service.free_memory_bytes() - static_cast<uint64_t>(growth_bytes)};
+  }
+  return memory;
+}
+
 // Calls `visit(node, state, report)` for each replica that has reported an accounted version.
 // Returns true if that has returned true for a replica of the forest and of each active slot.
 template <class Visitor>
@@ -95,9 +142,9 @@ Version ComputeBulkVersionLimit(const ReportTable& reports) {
   const auto lower_limit = [&](NodeId node, const ReportTable::ServiceState& state,
                                const wire::ReplicaReport& report) {
     if (!reports.IsReachable(state)) return false;
-    const auto put_count =
-        static_cast<uint64_t>(state.report.free_memory_bytes() / bytes_per_put.at(node));
-    limit = std::min(limit, Version(report.accounted_version() + put_count));
+    const FreeMemory memory = GetFreeMemory(reports, node, state.report, report);
+    const auto put_count = static_cast<uint64_t>(memory.byte_count / bytes_per_put.at(node));
+    limit = std::min(limit, memory.accounted_version + put_count);
     return true;
   };
   return VisitAccountedReplicas(reports, lower_limit) ? limit : Version(0);
@@ -114,9 +161,10 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
     const bool is_serving = report.is_serving() && reports.IsReachable(state);
     const bool may_be_outgrown = is_leaving(node) || small_nodes.contains(node);
     if (is_serving || (may_be_outgrown && now - state.progress_time < kProgressTimeout)) {
-      const double byte_count = state.report.free_memory_bytes() +
-                                GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node));
-      budgets.push_back({Version(report.accounted_version()),
+      const FreeMemory memory = GetFreeMemory(reports, node, state.report, report);
+      const double byte_count =
+          memory.byte_count + GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node));
+      budgets.push_back({memory.accounted_version,
                          static_cast<uint64_t>(byte_count / bytes_per_put.at(node)), node,
                          is_leaving(node), is_serving});
     }

@@ -1,5 +1,5 @@
 // How far the log may run ahead of the replicas, whose memory its puts will take. Each put counts
-// as a new link between two new sites.
+// as a new link between two new sites, until a forest replica has counted its sites.
 #pragma once
 
 #include "cluster/control/report_table.h"
