@@ -193,6 +193,50 @@ TEST(TreeSnapshotTest, IsNotExpiredAtANodeWhoseMapListsOnlyFormerReplicas) {
   EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(1, {Action::kRenew, version})), wire::UNAVAILABLE);
 }
 
+// The periodic reports and notices deliver no further map to `node`.
+void DropPeriodicMaps(SnapshotScenario& scenario, NodeId node) {
+  scenario.cluster().SetMessageFilter([node](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    const bool has_map =
+        message.report_reply().has_placement() || message.membership().join_reply().has_placement();
+    return has_map && envelope.destination.node == node ? Verdict::kDrop : Verdict::kDeliver;
+  });
+}
+
+TEST(TreeSnapshotTest, ExpiresAtANodeWhoseMapIsOutdated) {
+  for (const std::optional<Action> action :
+       {std::optional<Action>(), {Action::kRenew}, {Action::kRelease}}) {
+    SnapshotScenario scenario;
+    const Version version = scenario.CreateSnapshot(1s).version;
+    DropPeriodicMaps(scenario, 4);
+    scenario.AddNode(NodeRoles{.forest = true});
+    scenario.world().RunFor(2s);
+    EXPECT_EQ(action ? GetErrorCode(scenario.CallSnapshots(4, {*action, version}))
+                     : scenario.CheckSnapshot(4, version),
+              action == Action::kRelease ? std::nullopt : std::optional(wire::SNAPSHOT_EXPIRED));
+  }
+}
+
+TEST(TreeSnapshotTest, IsFoundByANodeWhoseMapListsOnlyFormerReplicas) {
+  for (const std::optional<Action> action :
+       {std::optional<Action>(), {Action::kRenew}, {Action::kRelease}}) {
+    SnapshotScenario scenario;
+    DropPeriodicMaps(scenario, 4);
+    for (int count = 0; count < 3; ++count) scenario.AddNode(NodeRoles{.forest = true});
+    scenario.world().RunFor(5s);
+    wire::AdminRequest request;
+    request.set_action(wire::AdminRequest::DRAIN);
+    for (const NodeId node : {1, 2, 3}) request.add_nodes(node);
+    ASSERT_TRUE(scenario.Administer(request));
+    scenario.world().RunFor(60s);
+    const Version version = scenario.CreateSnapshot().version;
+    EXPECT_EQ(action ? GetErrorCode(scenario.CallSnapshots(4, {*action, version}))
+                     : scenario.CheckSnapshot(4, version),
+              std::nullopt);
+    EXPECT_EQ(scenario.ListSnapshots().empty(), action == Action::kRelease);
+  }
+}
+
 TEST(TreeSnapshotTest, ExpiresWhileOneReplicaIsDown) {
   SnapshotScenario scenario;
   scenario.CommitRandomRequests(5);

@@ -48,6 +48,12 @@ Gateway::Gateway(Runtime& runtime, NodeContext& context, PublishedView& publishe
       status_(context.status),
       software_version_(context.identity.node().software_version()),
       router_(*this, published_view),
+      snapshots_(*this,
+                 [this, &context, &runtime](const wire::Placement& newer_placement) {
+                   if (newer_placement.revision() > placement().revision())
+                     context.map.Update(runtime, newer_placement);
+                   RefreshPlacement();
+                 }),
       membership_(*this, context),
       map_transfer_(context.map),
       routing_tree_(rpc(), failure_monitor(), tree_position_,

@@ -68,8 +68,13 @@ class Gateway : public Member, public Api {
   void ResolveMinVersion(std::optional<Version> local_version, Callback<Version> callback);
   // Answers from this node's view if that is immediate, and otherwise through the router.
   void ReadForest(wire::ForestRequest request, ReadPoint point, Callback<ForestReply> callback);
+  // The gateway received the read at `arrival_time`.
+  void RouteRead(wire::ForestRequest request, TimePoint arrival_time,
+                 Callback<ForestReply> callback);
   // Fails `callback` of a read whose replicas lacked a snapshot at one of `versions`.
-  void ExplainMissingSnapshot(std::vector<Version> versions, const Callback<ForestReply>& callback);
+  void ExplainMissingSnapshot(std::vector<Version> versions,
+                              const TreeSnapshotClient::Repeater& repeater,
+                              const Callback<ForestReply>& callback);
 
   void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
   // Returns an error until this process has stored its map and loaded its forest and slot replicas.
@@ -84,7 +89,7 @@ class Gateway : public Member, public Api {
   const std::string software_version_;
   std::string unavailability_cause_;
   ForestRouter router_;
-  TreeSnapshotClient snapshots_{*this};
+  TreeSnapshotClient snapshots_;
   MembershipAgent membership_;
   MapTransfer map_transfer_;
   TreePosition tree_position_ = layout().tree_position();

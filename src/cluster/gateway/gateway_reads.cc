@@ -71,27 +71,33 @@ void Gateway::ReadForest(wire::ForestRequest request, ReadPoint point,
         }
         request.set_min_version(version->value);
         request.set_is_at_snapshot(point.is_snapshot);
-        std::vector<Version> snapshot_versions;
-        if (point.is_snapshot) snapshot_versions.push_back(*version);
-        if (request.export_cursor().has_diff_from_version())
-          snapshot_versions.emplace_back(request.export_cursor().diff_from_version());
-        router_.Read(
-            std::move(request), arrival_time,
-            [this, snapshot_versions, callback = std::move(callback)](Result<ForestReply> reply) {
-              if (reply || reply.error().code != wire::SNAPSHOT_EXPIRED)
-                return callback(std::move(reply));
-              ExplainMissingSnapshot(snapshot_versions, callback);
-            });
+        RouteRead(std::move(request), arrival_time, std::move(callback));
       });
 }
 
+void Gateway::RouteRead(wire::ForestRequest request, TimePoint arrival_time,
+                        Callback<ForestReply> callback) {
+  std::vector<Version> versions;
+  if (request.is_at_snapshot()) versions.emplace_back(request.min_version());
+  if (request.export_cursor().has_diff_from_version())
+    versions.emplace_back(request.export_cursor().diff_from_version());
+  if (versions.empty()) return router_.Read(std::move(request), arrival_time, std::move(callback));
+  const auto repeater =
+      snapshots_.MakeRepeater([=, this] { RouteRead(request, arrival_time, callback); });
+  router_.Read(std::move(request), arrival_time, [=, this](Result<ForestReply> reply) {
+    if (reply || reply.error().code != wire::SNAPSHOT_EXPIRED) return callback(std::move(reply));
+    ExplainMissingSnapshot(versions, repeater, callback);
+  });
+}
+
 void Gateway::ExplainMissingSnapshot(std::vector<Version> versions,
+                                     const TreeSnapshotClient::Repeater& repeater,
                                      const Callback<ForestReply>& callback) {
   const Version version = versions.back();
   versions.pop_back();
-  snapshots_.ExplainAbsence(version, std::nullopt, [this, versions, callback](Error error) {
+  snapshots_.ExplainAbsence(version, std::nullopt, repeater, [=, this](Error error) {
     if (error.code == wire::SNAPSHOT_EXPIRED || versions.empty()) return callback(std::move(error));
-    ExplainMissingSnapshot(versions, callback);
+    ExplainMissingSnapshot(versions, repeater, callback);
   });
 }
 

@@ -112,6 +112,7 @@ void TreeSnapshotClient::Call(const SnapshotCall& call, Callback<Snapshots> call
 }
 
 void TreeSnapshotClient::ExplainAbsence(Version version, std::optional<uint64_t> snapshot_id,
+                                        const Repeater& repeater,
                                         const std::function<void(Error)>& callback) {
   const auto report_result = [=](std::optional<std::string> obstacle) {
     if (obstacle) {
@@ -126,16 +127,52 @@ void TreeSnapshotClient::ExplainAbsence(Version version, std::optional<uint64_t>
     callback(std::move(error));
   };
   ProveAbsence(EncodeSnapshot(version, snapshot_id.value_or(0), {}),
-               service_.runtime().GetTime() + kMaxReadWait, report_result);
+               service_.runtime().GetTime() + kMaxReadWait, repeater, report_result);
+}
+
+TreeSnapshotClient::Repeater TreeSnapshotClient::MakeRepeater(
+    std::function<void()> send_request) const {
+  return [this, nodes = service_.placement().forest().nodes(),
+          send_request = std::move(send_request)] {
+    if (std::ranges::is_permutation(nodes, service_.placement().forest().nodes())) return false;
+    send_request();
+    return true;
+  };
+}
+
+void TreeSnapshotClient::WaitForMap(uint64_t revision, TimePoint deadline,
+                                    const std::function<void(bool)>& callback) {
+  if (service_.placement().revision() < revision) update_map_(service_.placement());
+  const bool is_current = service_.placement().revision() >= revision;
+  if (is_current || service_.runtime().GetTime() >= deadline) return callback(is_current);
+  RequestMapFromLeader();
+  service_.runtime().Schedule(service_.timeouts().retry_delay,
+                              [=, this] { WaitForMap(revision, deadline, callback); });
+}
+
+// The periodic reports can take longer to deliver a map than a read may wait.
+void TreeSnapshotClient::RequestMapFromLeader() {
+  const std::optional<NodeId> leader = service_.log().leader();
+  if (!leader || std::exchange(is_requesting_map_, true)) return;
+  wire::Message request;
+  request.mutable_cluster()->mutable_membership()->mutable_census_request()->set_placement_revision(
+      service_.placement().revision());
+  service_.rpc().Call({*leader, ServiceKind::kGateway}, std::move(request), kMaxReadWait,
+                      [this](const Result<wire::Message>& reply) {
+                        is_requesting_map_ = false;
+                        if (reply)
+                          update_map_(reply->cluster().membership().census_reply().placement());
+                      });
 }
 
 // The proof needs the current map, since the forest may have moved while this node was cut off.
 void TreeSnapshotClient::ProveAbsence(const wire::TreeSnapshot& snapshot, TimePoint deadline,
-                                      const ProofCallback& callback) {
+                                      const Repeater& repeater, const ProofCallback& callback) {
   const auto retry = [=, this](const char* obstacle) {
     if (service_.runtime().GetTime() >= deadline) return callback(obstacle);
-    service_.runtime().Schedule(service_.timeouts().probe_interval,
-                                [=, this] { ProveAbsence(snapshot, deadline, callback); });
+    service_.runtime().Schedule(service_.timeouts().probe_interval, [=, this] {
+      ProveAbsence(snapshot, deadline, repeater, callback);
+    });
   };
   const auto check_replies = [retry, callback](const Result<Snapshots>& snapshots) {
     if (!snapshots) return callback(snapshots.error().message);
@@ -144,10 +181,12 @@ void TreeSnapshotClient::ProveAbsence(const wire::TreeSnapshot& snapshot, TimePo
   };
   service_.log().ReadBounds([=, this](const Result<LogBounds>& bounds) {
     if (!bounds) return callback(bounds.error().message);
-    if (service_.placement().revision() < bounds->placement_revision)
-      return retry("the map of this node is outdated");
-    CallReplicas(Request::FIND, snapshot, service_.placement().forest().nodes_size(),
-                 check_replies);
+    WaitForMap(bounds->placement_revision, deadline, [=, this](bool is_current) {
+      if (!is_current) return callback("the map of this node is outdated");
+      if (repeater()) return;
+      CallReplicas(Request::FIND, snapshot, service_.placement().forest().nodes_size(),
+                   check_replies);
+    });
   });
 }
 
@@ -202,23 +241,27 @@ void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
 }
 
 void TreeSnapshotClient::RenewSnapshots(const SnapshotCall& call, Callback<Snapshots> callback) {
-  const auto check_result = [this, call, callback = std::move(callback)](Result<Snapshots> result) {
+  const Repeater repeater = MakeRepeater([=, this] { RenewSnapshots(call, callback); });
+  const auto check_result = [this, call, repeater,
+                             callback = std::move(callback)](Result<Snapshots> result) {
     if (!result || !result->empty()) return callback(std::move(result));
-    ExplainAbsence(call.version, call.snapshot_id, callback);
+    ExplainAbsence(call.version, call.snapshot_id, repeater, callback);
   };
   CallReplicas(Request::RENEW, EncodeSnapshot(call.version, call.snapshot_id.value_or(0), call.ttl),
                GetReadQuorum(), check_result);
 }
 
 void TreeSnapshotClient::ReleaseSnapshot(const SnapshotCall& call, Callback<Snapshots> callback) {
-  const auto release_match = [this, call, callback = std::move(callback)](Result<Snapshots> list) {
+  const Repeater repeater = MakeRepeater([=, this] { ReleaseSnapshot(call, callback); });
+  const auto release_match = [this, call, repeater,
+                              callback = std::move(callback)](Result<Snapshots> list) {
     if (!list) return callback(std::move(list));
     std::erase_if(*list, [&](const SnapshotInfo& snapshot) {
       return snapshot.version != call.version ||
              snapshot.snapshot_id != call.snapshot_id.value_or(snapshot.snapshot_id);
     });
     if (list->empty()) {
-      return ExplainAbsence(call.version, call.snapshot_id, [callback](Error error) {
+      return ExplainAbsence(call.version, call.snapshot_id, repeater, [callback](Error error) {
         error.code == wire::SNAPSHOT_EXPIRED ? callback(Snapshots()) : callback(std::move(error));
       });
     }

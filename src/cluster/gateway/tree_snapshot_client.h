@@ -11,21 +11,33 @@ class TreeSnapshotClient {
  public:
   using Snapshots = std::vector<SnapshotInfo>;
 
-  explicit TreeSnapshotClient(ServiceContext& service) : service_(service) {}
+  // Makes `service.placement()` at least as new as the argument and as the node's ClusterMap.
+  using MapUpdater = std::function<void(const wire::Placement&)>;
+  // Repeats a request and returns true if the forest replicas have changed since it was sent.
+  using Repeater = std::function<bool()>;
+
+  TreeSnapshotClient(ServiceContext& service, MapUpdater update_map)
+      : service_(service), update_map_(std::move(update_map)) {}
 
   // As Api::CallSnapshots.
   void Call(const SnapshotCall& call, Callback<Snapshots> callback);
   // Explains why some replicas lack a snapshot. The error is SNAPSHOT_EXPIRED only if it is proved
-  // that no snapshot has `version` and `snapshot_id`, and otherwise UNAVAILABLE.
+  // that no snapshot has `version` and `snapshot_id`, and otherwise UNAVAILABLE. `callback` is not
+  // called if `repeater` repeats the request.
   void ExplainAbsence(Version version, std::optional<uint64_t> snapshot_id,
-                      const std::function<void(Error)>& callback);
+                      const Repeater& repeater, const std::function<void(Error)>& callback);
+  // Call it when the request is sent.
+  Repeater MakeRepeater(std::function<void()> send_request) const;
 
  private:
   // Receives nullopt after a proof, and otherwise what has prevented it.
   using ProofCallback = std::function<void(std::optional<std::string>)>;
 
   void ProveAbsence(const wire::TreeSnapshot& snapshot, TimePoint deadline,
-                    const ProofCallback& callback);
+                    const Repeater& repeater, const ProofCallback& callback);
+  // `callback` receives false if the map has not reached `revision` by `deadline`.
+  void WaitForMap(uint64_t revision, TimePoint deadline, const std::function<void(bool)>& callback);
+  void RequestMapFromLeader();
   // Retries until `deadline` while too few replicas can pin one version.
   void CreateSnapshot(Duration ttl, TimePoint deadline, Callback<Snapshots> callback);
   void PinSnapshot(wire::TreeSnapshot snapshot, const Callback<Snapshots>& callback);
@@ -41,6 +53,8 @@ class TreeSnapshotClient {
   size_t GetWriteQuorum() const;
 
   ServiceContext& service_;
+  const MapUpdater update_map_;
+  bool is_requesting_map_ = false;
 };
 
 }  // namespace spantree
