@@ -84,6 +84,13 @@ TEST_F(PublishedViewTest, SnapshotAnswersWithoutALeaseUntilItsExpiryOrAnotherHis
   EXPECT_EQ(published.GetSnapshot(Version(1), kNow).error().code, wire::SNAPSHOT_EXPIRED);
 }
 
+TEST_F(PublishedViewTest, FormerReplicaOffersASnapshotForCopiesButNotForLocalReads) {
+  published.SetSnapshots({{{Version(1), {forest->GetView(), kNow + Duration(1)}}}});
+  published.SetReplica({});
+  EXPECT_EQ(published.FindReadyView({}, ReadPoint::SelectSnapshot(Version(1)), kNow), nullptr);
+  EXPECT_TRUE(published.GetSnapshot(Version(1), kNow));
+}
+
 TEST_F(PublishedViewTest, RecordedViewIsFoundOnlyIfNoEarlierEpochCanHaveBeenSkipped) {
   published.SetRecordingStart(Version(1));
   for (const auto& [epoch, version] : {std::pair(2, 10), std::pair(4, 30)}) {

@@ -27,6 +27,8 @@ std::shared_ptr<const ForestView> PublishedView::FindReadyView(std::span<const Q
                                                                TimePoint now) const {
   const Version min_version = point.local_version.value();
   if (point.is_snapshot) {
+    // A former replica receives no releases.
+    if (!GetReplica().view) return nullptr;
     const auto snapshot = GetSnapshot(min_version, now);
     return snapshot ? *snapshot : nullptr;
   }
