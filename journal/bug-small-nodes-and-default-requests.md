@@ -62,3 +62,21 @@ belong to one request, so it took that of the body for another's.
 **Fix.** The what-if carries the size of that reservation to the query service.
 
 **Test.** `test_idle_node_says_that_it_is_too_small_for_a_what_if`.
+
+## An import timed out just after it had progressed
+
+An import with `--timeout 5` beside a nearly full forest node failed with "further puts might not fit into the memory of a replica". The first guess was that puts
+had stayed uncounted for 5 s. The times of the log's entries showed otherwise:
+
+| Time | Event |
+|---|---|
+| 8.60 s | The epoch of version 2,800,000 commits. By 9.5 s the node is recorded as full. |
+| 13.83 s | One more request is appended, so the node has room again, probably after the rebuild that starts after 3 idle seconds. |
+| 13.96 s | Its epoch commits, and the client gets the acknowledgement. |
+
+Between the last two events, the next pipelined request got the ordinary `429` for pending puts. The client's timeout still counted from the first refusal of the full
+node, and it did not revoke the failure when the acknowledgement arrived. One of five other runs had the same late request, after 4.7 s and thus within the timeout.
+
+**Fix.** The acknowledgement of an earlier write revokes an expired timeout. Each refusal of `PutAdmission` names the limiting node, and a silent replica has its own message.
+
+**Tests.** `AcknowledgementOfAnEarlierWriteRestartsAnExpiredRetryTimeout`, `EachRefusalNamesTheLimitingNode`.

@@ -156,7 +156,10 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
         --running_call_count_;
         if (range) {
           write.state = State::kAcknowledged;
+          // The retry timeout restarts, even if it has expired while this write was in flight.
           retry_state_ = {};
+          if (failure_ && sequence < failure_->sequence && IsRetryable(failure_->error.code))
+            failure_.reset();
           if (write.update_count > 0) {
             transport_->RaiseVersionFloor(range->last);
             has_written_ = true;

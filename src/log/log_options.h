@@ -43,6 +43,7 @@ struct PutLimit {
   // memory. An epoch is never smaller than a request.
   uint64_t max_update_count = UINT64_MAX;
   NodeId smallest_node = 0;
+  NodeId fallback_node = 0;  // Its memory determines fallback_put_count.
 };
 
 struct LogOptions {

@@ -9,10 +9,19 @@ namespace {
 
 constexpr size_t kMaxRequestCount = 1 << 18;  // 4 MiB.
 
-Error MakePendingPutsError() {
+Error MakePendingPutsError(NodeId node, uint64_t pending_count) {
   return {wire::OVERLOADED,
-          "further puts might not fit into the memory of a replica; they are accepted once it has "
-          "counted the earlier ones"};
+          fmt::format("further puts might not fit into the memory of node {} until it has applied "
+                      "the {} earlier ones; if this persists, give that node more memory",
+                      node, pending_count)};
+}
+
+Error MakeUnavailableReplicaError(const PutBudget& budget) {
+  return {
+      wire::OVERLOADED,
+      fmt::format("node {} lags or does not report, and its last report had the memory for only "
+                  "{} puts; if this persists, give that node more memory",
+                  budget.node, budget.put_count)};
 }
 
 }  // namespace
@@ -37,10 +46,11 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader
     const uint64_t pending_count = CountPutsAfter(budget.accounted_version, last.version);
     if (pending_count + put_count <= budget.put_count) continue;
     if (budget.is_losing_replica) return MakeMovingReplicaError(budget.node);
-    // The report may include the memory that the epochs of the pending puts will release.
-    if (put_count <= budget.put_count + pending_count) return MakePendingPutsError();
     // The budget of a silent replica expires, and then the same request is accepted.
-    if (!budget.is_serving) return MakePendingPutsError();
+    if (!budget.is_serving) return MakeUnavailableReplicaError(budget);
+    // The report may include the memory that the epochs of the pending puts will release.
+    if (put_count <= budget.put_count + pending_count)
+      return MakePendingPutsError(budget.node, pending_count);
     return Error{wire::MEMORY_FULL,
                  fmt::format("the request has {} puts, but node {} has the memory for {} at once; "
                              "give it more memory, or send smaller requests (--batch-rows)",
@@ -48,7 +58,8 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader
   }
   if (is_complete) return std::nullopt;
   const uint64_t pending_count = CountPutsWithoutEpoch(last, gap_end);
-  if (pending_count + put_count > limit_.fallback_put_count) return MakePendingPutsError();
+  if (pending_count + put_count > limit_.fallback_put_count)
+    return MakePendingPutsError(limit_.fallback_node, pending_count);
   return std::nullopt;
 }
 

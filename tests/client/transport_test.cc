@@ -64,6 +64,44 @@ TEST(TransportTest, LargeWritesArePipelinedOnlyAfterAnAcknowledgement) {
   EXPECT_EQ(api.GetState().updates.size(), 3 * kUpdatesPerBatch);
 }
 
+// Refuses the first attempt of sequence 2, and defers sequence 1 until ReleaseFirstWrite.
+class DeferringApi : public FakeApi {
+ public:
+  void Write(WriteRequest request, Callback<VersionRange> callback) override {
+    if (request.sequence == 2 && !std::exchange(has_refused_, true))
+      return callback(Error{wire::OVERLOADED, "injected"});
+    if (is_released_) return FakeApi::Write(std::move(request), std::move(callback));
+    deferred_write_ = [=, this] { FakeApi::Write(request, callback); };
+  }
+
+  void ReleaseFirstWrite() {
+    Modify([this](State& /*state*/) {
+      is_released_ = true;
+      if (deferred_write_) std::exchange(deferred_write_, nullptr)();
+    });
+  }
+
+ private:
+  bool has_refused_ = false;
+  bool is_released_ = false;
+  Task deferred_write_;
+};
+
+TEST(TransportTest, AcknowledgementOfAnEarlierWriteRestartsAnExpiredRetryTimeout) {
+  DeferringApi api;
+  const auto server = api.StartServer();
+  asio::io_context io_context;
+  Client client(io_context, {.endpoints = {GetEndpoint(*server)},
+                             .attempt_timeout = 20s,
+                             .retry_timeout = 0s,
+                             .on_attempt_error = [&](const Error&) { api.ReleaseFirstWrite(); }});
+  for (int index = 0; index < 2; ++index) {
+    client.Write(MakePuts(1), [](const Result<VersionRange>& range) { EXPECT_TRUE(range); });
+  }
+  io_context.run();
+  EXPECT_EQ(api.GetState().updates.size(), 2);
+}
+
 // The delay stands for a proxy that buffers the upload.
 TEST(TransportTest, LargeWriteStartsWithATimeoutThatSufficedForThePreviousOne) {
   FakeApi api;

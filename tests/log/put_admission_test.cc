@@ -42,6 +42,20 @@ TEST_F(PutAdmissionTest, RequestMustFitWithThePendingPuts) {
   EXPECT_EQ(GetRefusal(0), std::nullopt);
 }
 
+TEST_F(PutAdmissionTest, EachRefusalNamesTheLimitingNode) {
+  const auto get_message = [&](uint64_t put_count) {
+    return admission.CheckPuts(put_count, last, {}).value_or(Error{}).message;
+  };
+  limit.budgets = {{Version(0), 1000, /*node=*/3}, {Version(0), 100, /*node=*/7}};
+  AppendRequest(40, 40);
+  EXPECT_THAT(get_message(61), testing::HasSubstr("node 7 until it has applied the 40 earlier"));
+  EXPECT_THAT(get_message(141), testing::HasSubstr("node 7 has the memory for 100"));
+  limit.budgets[1].is_serving = false;
+  EXPECT_THAT(get_message(141), testing::HasSubstr("node 7 lags or does not report"));
+  limit = {.fallback_put_count = 100, .fallback_node = 5};
+  EXPECT_THAT(get_message(61), testing::HasSubstr("node 5 until"));
+}
+
 TEST_F(PutAdmissionTest, RequestWithADeleteOrARepriceMustFitIntoOneEpoch) {
   limit.max_update_count = 100;
   limit.smallest_node = 7;

@@ -237,8 +237,10 @@ PutLimit ComputeFallbackPutLimit(const wire::Placement& placement) {
   for (const auto& [node, bytes_per_put] :
        ComputeBytesPerPut(placement, /*extra_forest_bytes=*/0)) {
     const double byte_count = kMarginFraction * FindNode(placement, node)->memory_bytes();
-    limit.fallback_put_count =
-        std::min(limit.fallback_put_count, static_cast<uint64_t>(byte_count / bytes_per_put));
+    const auto put_count = static_cast<uint64_t>(byte_count / bytes_per_put);
+    if (put_count >= limit.fallback_put_count) continue;
+    limit.fallback_put_count = put_count;
+    limit.fallback_node = node;
   }
   return limit;
 }
