@@ -14,6 +14,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [epoch-roofline](epoch-roofline.md): The roofline of an epoch
 - [earlier-figures](earlier-figures.md): Figures from before the second design was complete
+- [figures-before-0.2.0](figures-before-0.2.0.md): Measurements between releases 0.1.0 and 0.2.0
+- [feature-times](feature-times.md): The first timings of each feature
 - [early-stall](early-stall.md): The stall in the first seconds of load
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
 - [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards

@@ -1,6 +1,6 @@
 # Figures from before the second design was complete
 
-The method is that of [performance.md](../docs/performance.md). The figures are of release 0.1.0 (commit b05e39d) unless another commit is named, and the targets
+The method is that of [the later figures](figures-before-0.2.0.md#method). The figures are of release 0.1.0 (commit b05e39d) unless another commit is named, and the targets
 P1 to R3 were the release's. The runs of one graph share an import, and follow 30 s of `tree-deletes`. † marks a run that directly followed its own import.
 
 ## Targets
@@ -267,7 +267,7 @@ Each cell is the worst *stall*, the longest delay of an acknowledgement, and the
 
 A client leaves a silent node after 250 ms. A cut-off leader still answers its liveness probes, so a client that writes
 to it waits for a refusal or for its attempt timeout. That defaults to 300 ms in `bench` and 400 in the C++ client; only
-2,000 was measured. The [Python package](../docs/performance.md#python-package) detects such a leader.
+2,000 was measured. The [Python package](figures-before-0.2.0.md#python-package) detects such a leader.
 
 | Seconds until every node is ready | The planner's load | 325,000 updates/s |
 |---|---|---|

@@ -76,7 +76,7 @@ planner's load the p99.9 lag was 78, 95 and 85 ms, and is 81, 66 and 84. The cos
 
 ## Against release 5f70cec
 
-The merged epoch rewrite had to be no slower than this release. [performance.md](../docs/performance.md#against-release-5f70cec) has the method
+The merged epoch rewrite had to be no slower than this release. [performance.md](figures-before-0.2.0.md#against-release-5f70cec) has the method
 and the last series. All runs were verified.
 
 ### The rewrite alone (f2ff366)

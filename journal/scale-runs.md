@@ -1,6 +1,6 @@
 # The large runs
 
-[docs/scaling.md](../docs/scaling.md) has the results. This entry has what went wrong, and what each miss was traced to.
+[figures-before-0.2.0.md](figures-before-0.2.0.md) has the results. This entry has what went wrong, and what each miss was traced to.
 
 ## The full graph
 
@@ -61,7 +61,7 @@ checker's clients stalled for 0.5 s.
 
 The release had run on 58 machines of one core and 6 of four, and only with `metro` and `burst`: a p99.9 of 231 ms, 450,000 updates/s,
 a maximum of 949 ms with bursts and three killed nodes, and peaks of 79 bytes per link replica and 198 per site. The machines
-differ, so the two runs are no comparison of the code. [scaling.md](../docs/scaling.md#the-full-graph) has the new figures.
+differ, so the two runs are no comparison of the code. [figures-before-0.2.0.md](figures-before-0.2.0.md#the-full-graph) has the new figures.
 
 - **The rehearsal misled.** With 10M sites on 21 nodes, slots of the same size drained 493,000 tree hits/s
   ([shard-exchange.md](shard-exchange.md)). The full graph drained half of that. Planning took 1.0 µs per update instead of 0.33,

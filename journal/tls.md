@@ -90,7 +90,7 @@ queries. The load average rose during the three rounds (13-20, 25-40, 42-45), an
 
 The client's one thread limits the TLS query rate. In one further run each, at a load average of 40, it ran for 53%
 of the time and waited for a core for the rest; in plaintext it ran for 45% and waited for 46%. It was still opening
-TLS connections after 6 s. With TLS it sustained 5,000 queries/s. [docs/performance.md](../docs/performance.md#tls) has the cost on an idle machine.
+TLS connections after 6 s. With TLS it sustained 5,000 queries/s. [docs/performance.md](figures-before-0.2.0.md#tls) has the cost on an idle machine.
 
 ## Certificates and tokens
 
