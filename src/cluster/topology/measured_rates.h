@@ -1,4 +1,5 @@
-// The update rates that clusters with default roles have reached; see docs/scaling.md.
+// The update rates that clusters with default roles have reached. docs/performance.md has the runs
+// on 8 cores, and journal/figures-before-0.2.0.md the others and `metro` with 40M sites.
 #pragma once
 
 #include <array>
@@ -24,9 +25,10 @@ inline constexpr auto kMeasuredRates = std::to_array<MeasuredRate>({
     {32, 1, 5'000'000, false, 325'000},
     {64, 1, 5'000'000, false, 350'000},
     {64, 1, 5'000'000, true, 115'000},
-    {15, 8, 40'000'000, true, 354'000, /*is_overload=*/true},
-    {64, 8, 40'000'000, true, 452'000, /*is_overload=*/true},
+    {12, 8, 40'000'000, true, 435'000, /*is_overload=*/true},
     {64, 8, 40'000'000, false, 1'740'000, /*is_overload=*/true},
+    {32, 8, 115'000'000, true, 150'000, /*is_overload=*/true},
+    {32, 8, 115'000'000, false, 787'000, /*is_overload=*/true},
 });
 
 }  // namespace spantree
