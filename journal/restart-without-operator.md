@@ -152,4 +152,4 @@ Ported tests:
 3. Beyond the fault model, a majority that resumes holds no census. That matters only if all of them have run elsewhere since, and return with their old disks.
 4. A power loss during a member change still needs all electors. So does one of a log that uneven zones limit to 2F + 1 voters.
 5. `spantree status` does not show F or whether a node has a token, and the error of a waiting log names all silent members although fewer may suffice.
-6. The cluster figures in `docs/scaling.md` and `performance.md` that name five log members predate this change.
+6. The cluster figures in [figures-before-0.2.0.md](figures-before-0.2.0.md) that name five log members predate this change.
