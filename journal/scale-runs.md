@@ -162,3 +162,54 @@ In the third run the host withheld little. Its slowest epochs are runs of three 
   how long does the repricing of a tenth take, and does a forest replica stay within 32 GiB meanwhile?
 - Does the range index also lower the lag of the full graph on 64 nodes, where it has many small slots, and what limits the rate there?
 - One machine holds about 200 processes. Do 1,000 nodes still found a cluster, and what is the lag when ten die?
+
+A further question followed from those runs, whose lags were higher than earlier ones: is that the hosts or the code? Only two commits that alternate on the same 12 machines can tell.
+
+[The manual](../docs/performance.md) has the results. The hosts were busier than in the earlier runs, and `/proc/stat` was sampled on every node.
+
+### The national graph (b07a6beb)
+
+- The first import ran at 1.2M rows/s, because the client's host withheld 3 of its 8 cores. It was started again from another machine, and ran at 1.8M rows/s
+  and later at 0.9M. Log members then lost up to 2 cores each.
+- The disk ended the first bulk run after 769M puts, as designed. [The second ended after 14.5M](bug-bulk-run-ends-while-puts-await-memory.md), which wasted about 100 s.
+- An epoch of 82,000 tree hits took 550 ms: search 138, merge among the slots 70, cut 52, plan 136, apply and commit 92, waits 59. The search is a scan at that size,
+  so the epochs cannot become small. The repricing had epochs of 461,000 updates in 604 ms.
+- `spantree plan` had asked for 24.8 GiB per forest node and 17.7 per shard node. The peaks were 24.5 and 13.1.
+- The export of the tree for the verification took 3 minutes. The verification took 28 minutes of CPU time; a first attempt was killed at 25 GB on a machine that other work had filled.
+
+### 499 nodes (09e0b945)
+
+Only 500 machines were available. 200 local processes had first passed a verified run. The cluster was healthy 12 s after its start.
+
+- The import took 299 s, against 88 s on 999 nodes at f880992. It fell into eight bulk runs, for the cause above. The fix has not run on separate machines.
+- The lag was also far higher than at f880992, with a median of 561 against 78. Apply and commit took 86 ms of an epoch's 216. Each of the seven log members used 0.5 to 0.7 of its core and lost
+  0.1 to 0.4 to its host, and one cell lost 0.56. The log then had five members. How much of the difference is due to the code is not known.
+- The cluster was not yet healthy again 25 s after the last death.
+
+### The full graph on 12 and 64 nodes
+
+A traced run of 242f0582 had a median of 342 on `tree-raises`. Its forest nodes used 1.5 cores and lost 2.5, and about half of all CPU time was system time.
+
+In the run of b81093ba, the hosts withheld almost nothing in a probe before the import, and then up to 3.6 cores of the log leader and of one other shard node. While the leader lost cores,
+apply and commit took 14 to 17 ms; after the restart had elected another leader, 8. **The service does not route around a node that is merely three times slower.** Such a leader keeps its role,
+and only one epoch in ten hedged, although a slot has two other replicas. Both are the most promising next steps, since they would also help on ordinary cloud machines.
+
+On 64 nodes, the prototype 3df6cbd had a p99.9 of 219 and a drain of 513,000/s on other machines, and b81093ba had 363 and 334,000/s. Waits for a busy shard or cell were 333 ms of the
+drain's epochs of 1,298 ms. The two commits did not alternate, so a regression is not excluded.
+
+### Two commits on the same 12 machines
+
+Each commit had its own import of the same graph, and all nodes were restarted between the runs. The load was 45 s of `tree-hits` at the planner's rate. The first run of f5c67e6c directly followed its import.
+
+| | b07a6beb | f5c67e6c |
+|---|---|---|
+| Import until healthy, s | 136 | 156 |
+| Lag p50 | 125; 77; 65 | 58; 86; 103 |
+| Lag p99.9 | 356; 379; 248 | 1,663; 205; 238 |
+| Read p99 | 25; 10; 14 | 14; 44; 26 |
+| Search, ms per epoch | 19; 12; 10 | 6; 11; 13 |
+| Cores of the busiest shard node | 0.99; 0.95; 1.07 | 1.18; 1.06; 1.06 |
+| Most cores that a node lost | 2.7; 1.2; not recorded | 1.0; 0.8; 1.8 |
+
+One commit varies more between its runs than the two differ, so the hosts explain the higher lags, and the faster search shows no gain here. The 1,663 is one stall of 1.4 s in the load's first second,
+2 s after the last slot had loaded. Its cause was not found.
