@@ -11,6 +11,8 @@ SEEDS ?= 10000
 FIRST_SEED ?= 1
 FUZZ_SECONDS ?= 60
 FUZZ_TARGETS ?= $$(bin/spantree_fuzz)
+# The tests of rolling upgrades run release 0.2.0 beside this program.
+PREVIOUS_RELEASE := cf42f5403aec948ebac1693036208b9d972739ec
 THREADED_TESTS := graph_test forest_test shard_test net_test
 # The processes among which each of those is divided. In one, shard_test takes 14 minutes.
 TSAN_SHARD_COUNT := 16
@@ -24,7 +26,8 @@ PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py'
 
 .PHONY: build package test demo lint format simulate clean test-release test-sanitize test-python \
 	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages \
-	build-release build-sanitize build-tsan test-tsan test-arrow test-postgres-18
+	build-release build-sanitize build-tsan test-tsan test-arrow test-postgres-18 \
+	build-previous-release
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -59,6 +62,16 @@ fuzz: fuzz-packages build/fuzz/build.ninja
 build-release: build/release/build.ninja
 	ninja -C build/release -j $(JOBS)
 
+build-previous-release: build/previous-release/spantree
+
+build/previous-release/spantree: | build-packages
+	rm -rf $(@D) && mkdir -p $(@D)/source
+	git archive --output $(@D)/source.tar $(PREVIOUS_RELEASE)
+	tar --extract --file $(@D)/source.tar --directory $(@D)/source
+	$(MAKE) -C $(@D)/source build
+	mv $(@D)/source/build/release/bin/spantree $@
+	rm -rf $(@D)/source $(@D)/source.tar
+
 build-sanitize: build/sanitize/build.ninja
 	ninja -C build/sanitize -j $(JOBS) $(NINJA_FLAGS) test_executables
 
@@ -78,7 +91,7 @@ test-tsan: test-packages build-tsan
 		$(PYTHON) -m pytest tests/integration/test_concurrent_operations.py
 
 # loadgroup assigns single tests. The other modes give a file's long tests to one worker.
-test-python: test-packages build-release
+test-python: test-packages build-release build-previous-release
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadgroup
 
 # Debian has no pyarrow, so this runs the tests of the package's input with that of conda-forge.

@@ -1,8 +1,10 @@
 // A file of its own, so that the linker can redirect all calls (tests/next_release).
+#include "io/supported_protocols.h"
+
 #include "io/protocol_version.h"
 
 namespace spantree {
 
-ProtocolRange GetSupportedProtocols() { return {.min_version = 6, .max_version = 6}; }
+ProtocolRange GetSupportedProtocols() { return {kFirstNegotiatedProtocol, kProtocolVersion7}; }
 
 }  // namespace spantree

@@ -18,6 +18,10 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SPANTREE_BINARY", REPOSITORY / "build/release/bin/spantree"))
 # It also supports the next protocol version (tests/next_release).
 NEXT_RELEASE_BINARY = BINARY.with_name("spantree_next_release")
+# Release 0.2.0, which `make build-previous-release` builds from the repository's history.
+PREVIOUS_RELEASE_BINARY = Path(
+    os.environ.get("SPANTREE_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/spantree")
+)
 # Only a test that fails waits this long.
 TIMEOUT_S = 120.0
 # Above the ports of the history checker, and below those of outgoing connections.

@@ -1,6 +1,7 @@
 #include "simulator/cluster_config.h"
 
 #include "cluster/topology/map_planner.h"
+#include "cluster/topology/protocol_upgrade.h"
 
 namespace spantree::sim {
 
@@ -30,6 +31,8 @@ wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_rol
   wire::NodeInfo& info = *identity.mutable_node();
   info.mutable_address()->set_port(node);
   info.set_memory_bytes(uint64_t{4} << 30);
+  info.set_min_protocol_version(GetSupportedProtocols().min_version);
+  info.set_max_protocol_version(GetSupportedProtocols().max_version);
   info.set_has_fixed_roles(fixed_roles.has_value());
   SetRoles(info, fixed_roles.value_or(NodeRoles()));
   return identity;
@@ -62,6 +65,7 @@ wire::Placement CreatePlacement(const ClusterConfig& config) {
     info.set_zone(GetZoneName(config, node));
   }
   InitializePlacement(placement);
+  RaiseProtocolVersion(placement, config.protocol_version);
   return placement;
 }
 

@@ -3,6 +3,7 @@
 
 #include "cluster/topology/config.h"
 #include "cluster/topology/roles.h"
+#include "io/protocol_version.h"
 
 namespace spantree::sim {
 
@@ -14,6 +15,7 @@ struct ClusterConfig {
   // If it is false, a crash makes a log member rejoin, as in a container with its own /dev/shm.
   bool keeps_resume_tokens = true;
   uint32_t zone_count = 0;  // A node's zone is its id modulo this. Without zones it is 0.
+  uint32_t protocol_version = GetSupportedProtocols().max_version;  // Active at the founding.
 };
 
 // For example FindNodes(config, &NodeRoles::log). In ascending order.

@@ -164,7 +164,8 @@ TEST(FoundingTest, SlowSeedsDeliverTheMapToAThousandNodes) {
     const auto handle_join = [&, node, identity](const Result<Membership>& membership) {
       join_times[node] = world.GetTime();
       if (node >= kSeedCount) return;
-      seeds.try_emplace(node, ClusterOptions(), identity, *membership);
+      seeds.try_emplace(node, ClusterOptions(), identity, *membership,
+                        std::make_shared<ProtocolState>(GetSupportedProtocols()));
       world.Schedule({}, [&machine = world.GetMachine(node)] {
         machine.Crash();
         machine.Start();

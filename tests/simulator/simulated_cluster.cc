@@ -135,7 +135,9 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
         options.log.resume_token_store = std::make_shared<SimulatedTokenStore>(
             resume_tokens_[node], GetMachine(node).disk().power_loss_count());
       }
-      nodes_[node] = std::make_unique<Node>(options, identity, std::move(*membership));
+      nodes_[node] =
+          std::make_unique<Node>(options, identity, std::move(*membership),
+                                 std::make_shared<ProtocolState>(GetSupportedProtocols()));
     }
   }
   return nodes_[node] ? nodes_[node]->CreateService(runtime) : CreateJoiner(runtime, identity);

@@ -169,6 +169,7 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   Random random(seed);
   ClusterConfig config{DrawRoles(random), DrawClusterOptions(random)};
   config.keeps_resume_tokens = seed % 5 != 0;
+  if (seed % 7 == 0) config.protocol_version = GetSupportedProtocols().min_version;
   if (mode.has_bulk_writes) DrawBulkOptions(random, config.options);
   // In some runs, payloads of a few updates travel as streams of several chunks.
   if (seed % 3 == 0) config.options.log.relay = {1 + seed % 100, 1 + seed % 400, 40 + seed % 200};
