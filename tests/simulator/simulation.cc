@@ -80,8 +80,8 @@ void DrawHardware(SimulatedCluster& cluster) {
 }
 
 void TraceConfig(const SimulatedCluster& cluster) {
-  const auto& [nodes, options, has_fixed_roles, settings, keeps_resume_tokens, zone_count] =
-      cluster.config();
+  const std::vector<NodeRoles>& nodes = cluster.config().nodes;
+  const ClusterOptions& options = cluster.config().options;
   for (NodeId node = 0; node < nodes.size(); ++node) {
     cluster.Trace("node {}: log={} forest={} shard={}", node, nodes[node].log, nodes[node].forest,
                   nodes[node].shard);
