@@ -11,6 +11,8 @@ namespace {
 
 // Reads wait for a replica only if it has been current at its last progress, within this time.
 constexpr Duration kCurrentReplicaTimeout = std::chrono::seconds(1);
+// A checkpoint has one site record and one link record per site (docs/formats.md).
+constexpr uint64_t kFileBytesPerSite = 12 + 32;
 
 bool IsShardRequest(const wire::ClusterMessage& message) {
   return message.has_work_request() || message.has_label_request() ||
@@ -36,6 +38,7 @@ ForestService::~ForestService() { published_view_.SetReplica({}); }
 void ForestService::HandleReportReply(const wire::ReportReply& reply) {
   serving_site_count_ = reply.serving_site_count();
   serving_site_count_time_ = report_send_time();
+  larger_node_state_ = FindLargerNodeState(reply);
   const bool is_assigned = FindReplica(placement().forest(), node()).has_value();
   if (is_assigned && !checkpointer_) {
     checkpointer_ = std::make_unique<Checkpointer>(
@@ -45,7 +48,7 @@ void ForestService::HandleReportReply(const wire::ReportReply& reply) {
     StopReplica();
     checkpointer_.reset();
     rebuild_time_.reset();
-  } else if (is_outgrown_ && !IsLargerNodeServing()) {
+  } else if (is_outgrown_ && larger_node_state_ == LargerNodeState::kNone) {
     RecoverReplica();
   }
   if (components_) components_->epochs.UpdateTopology();
@@ -57,20 +60,26 @@ void ForestService::StopReplica() {
   components_.reset();
   rebuild_.reset();
   reserved_site_count_ = 0;
+  base_site_count_ = 0;
   is_outgrown_ = false;
 }
 
 bool ForestService::ReserveSites(uint64_t site_count) {
   // A single epoch of the catch-up can add more sites than fit.
   site_count = std::max(site_count, serving_site_count_);
-  if (site_count <= reserved_site_count_ || !IsLargerNodeServing()) return true;
+  if (site_count <= reserved_site_count_ || larger_node_state_ == LargerNodeState::kNone)
+    return true;
   // The surplus covers the next read of the log, and saves a measurement in most epochs.
   const uint64_t surplus_count = runtime().GetMemoryLimitBytes() / 64 / kMemoryBytesPerNewSite;
+  const uint64_t new_site_count = site_count - std::min(site_count, base_site_count_);
   if (runtime().GetMemoryAccount()->CanHoldArrays(
-          ServiceKind::kForest, (site_count + surplus_count) * kMemoryBytesPerNewSite)) {
+          ServiceKind::kForest, (site_count - new_site_count) * kMemoryBytesPerSite +
+                                    (new_site_count + surplus_count) * kMemoryBytesPerNewSite)) {
     reserved_site_count_ = site_count + surplus_count;
     return true;
   }
+  // This may be the last replica.
+  if (components_ && larger_node_state_ == LargerNodeState::kUnreported) return false;
   if (std::exchange(is_outgrown_, true)) return false;
   LogWarning(runtime(),
              "stopping the replica, since {} sites do not fit into the --memory-limit of {} MiB; "
@@ -85,17 +94,26 @@ bool ForestService::ReserveSites(uint64_t site_count) {
 }
 
 bool ForestService::CanCatchUp(TimePoint outage_end_time) {
-  return !IsLargerNodeServing() || (serving_site_count_time_ >= outage_end_time &&
-                                    ReserveSites(components_->replica.CountSites()));
+  return larger_node_state_ == LargerNodeState::kNone ||
+         (serving_site_count_time_ >= outage_end_time &&
+          ReserveSites(components_->replica.CountSites()));
 }
 
-bool ForestService::IsLargerNodeServing() const {
+ForestService::LargerNodeState ForestService::FindLargerNodeState(
+    const wire::ReportReply& reply) const {
   const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
-  return std::ranges::any_of(placement().forest().nodes(), [&](NodeId other) {
+  LargerNodeState state = LargerNodeState::kNone;
+  for (const NodeId other : placement().forest().nodes()) {
     // The memory of equal machines differs slightly.
-    return IsForestServing(other) &&
-           FindNode(placement(), other)->memory_bytes() > limit_bytes + limit_bytes / 16;
-  });
+    if (!IsForestServing(other) ||
+        FindNode(placement(), other)->memory_bytes() <= limit_bytes + limit_bytes / 16) {
+      continue;
+    }
+    if (std::ranges::count(reply.unreported_forests(), other) == 0)
+      return LargerNodeState::kServing;
+    state = LargerNodeState::kUnreported;
+  }
+  return state;
 }
 
 void ForestService::RecoverReplica() {
@@ -117,8 +135,8 @@ void ForestService::RetryRecovery(const Error& cause) {
 }
 
 void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
-  if (!ReserveSites(point.reader ? point.reader->file_bytes() / kCheckpointBytesPerSite : 0))
-    return;
+  base_site_count_ = point.reader ? point.reader->file_bytes() / kFileBytesPerSite : 0;
+  if (!ReserveSites(base_site_count_)) return;
   RunDiskTask<std::unique_ptr<Forest>>(
       runtime(), wire::INTERNAL,
       [reader = point.reader, header = point.GetHeader()] {
@@ -164,7 +182,12 @@ void ForestService::PublishReplica() {
 }
 
 void ForestService::HandleProgress() {
-  ReserveSites(components_->replica.CountSites());
+  const ForestReplica& replica = components_->replica;
+  if (ReserveSites(replica.CountSites()) && replica.IsCurrent()) {
+    // Only further sites can then stop it, whichever nodes start to serve.
+    base_site_count_ = replica.CountSites();
+    reserved_site_count_ = std::max(reserved_site_count_, base_site_count_);
+  }
   PublishReplica();
   components_->epochs.HandleProgress();
 }
@@ -211,9 +234,10 @@ MemoryReserve ForestService::GetMemoryReserve() const {
   // A rebuild holds two bases and the layers, and so does the replay of its epochs after a restart.
   const ForestReplica& replica = components_->replica;
   const uint64_t site_count = replica.CountSites();
-  // As in ReserveSites, so that puts are refused before that stops a serving replica.
-  const uint64_t bytes_per_site =
-      IsLargerNodeServing() ? kMemoryBytesPerNewSite : kMemoryBytesPerSite;
+  // A larger node sets the pace of the epochs, so this one's layers grow further during a rebuild.
+  const uint64_t bytes_per_site = larger_node_state_ == LargerNodeState::kServing
+                                      ? kMemoryBytesPerNewSite
+                                      : kMemoryBytesPerSite;
   // After a bulk run the history is empty, and the graph must not take its memory.
   return {bytes_per_site * site_count + replica.history().GetUnusedBytes(site_count) +
           GetEpochReserveBytes(ServiceKind::kForest, runtime().GetMemoryLimitBytes())};

@@ -21,6 +21,13 @@ class ForestService : public Member {
   ~ForestService() override;
 
  private:
+  // Of the forest nodes that have more memory than this one.
+  enum class LargerNodeState : uint8_t {
+    kNone,        // None serves.
+    kUnreported,  // One may serve, but has not reported to a new leader.
+    kServing,
+  };
+
   // Exists from the end of recovery on.
   struct Components {
     Components(ForestService& service, std::unique_ptr<Forest> forest,
@@ -47,11 +54,12 @@ class ForestService : public Member {
   void RetryRecovery(const Error& cause);
   void StopReplica();
   // The log admits puts by the memory of the serving replicas, so the graph can outgrow a smaller
-  // node while that is silent. Returns false, and stops the replica, if it must not catch up.
+  // node while that is silent. Returns false if it must not catch up. The replica then stops, but
+  // only once a larger node is known to serve.
   bool ReserveSites(uint64_t site_count);
   // A smaller node first learns how far the graph has grown during its outage.
   bool CanCatchUp(TimePoint outage_end_time);
-  bool IsLargerNodeServing() const;
+  LargerNodeState FindLargerNodeState(const wire::ReportReply& reply) const;
   void HandleProgress();
   void PublishReplica();
   // Returns the reason why `message` is refused. Without one, `components_` exists.
@@ -61,6 +69,10 @@ class ForestService : public Member {
   std::unique_ptr<Checkpointer> checkpointer_;  // Null unless a replica is assigned.
   std::optional<TimePoint> rebuild_time_;       // When to stop waiting for a peer's checkpoint.
   uint64_t reserved_site_count_ = 0;
+  // The sites of the checkpoint, or of the replica when it was last current. They count as in the
+  // admission of puts.
+  uint64_t base_site_count_ = 0;
+  LargerNodeState larger_node_state_ = LargerNodeState::kNone;
   uint64_t serving_site_count_ = 0;    // From the last ReportReply.
   TimePoint serving_site_count_time_;  // When the report for that reply was sent.
   bool is_outgrown_ = false;  // The replica is stopped for as long as a larger node serves.

@@ -113,6 +113,7 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
     // A new leader must not send all shards to the first cells that report to it.
     if (reports_.IsServing(forest, Slot()) || reports_.AwaitsFirstReport(forest)) {
       reply.add_serving_forests(node);
+      if (!reports_.IsServing(forest, Slot())) reply.add_unreported_forests(node);
       if (const wire::ReplicaReport* report = reports_.FindReport(forest, Slot())) {
         reply.set_serving_site_count(std::max(reply.serving_site_count(), report->site_count()));
       }
