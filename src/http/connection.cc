@@ -266,6 +266,9 @@ Awaitable<bool> Connection::ServeRequest() {
   is_head_request_ = message.method() == http::verb::head;
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());
+  // A pause of this process may have preceded the header. Reading a large body makes the peer's
+  // kernel send the rest, so a later sample would miss that.
+  if (request_class_ == RequestClass::kWrite) arrival_time_ = GetLastReceiveTime();
   if (!parser.is_done()) {
     const Result<error_code> result = co_await ReadBody(parser);
     if (!result) {

@@ -56,8 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteChunk(std::string_view data);
   Awaitable<> FinishStream();
   bool IsPeerConnected();
-  // For any thread. It returns true once the peer has disconnected or `owner` has expired, which
-  // must precede the destruction of this connection.
+  // For any thread, and the current write. Nobody waits once the peer has disconnected or `owner`
+  // has expired, which must precede the destruction of this connection.
   AbandonmentCheck MakeAbandonmentCheck(std::weak_ptr<void> owner);
   void SetResetOnClose(bool sends_reset);
 
@@ -130,6 +130,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteResponse(const Response& response);
   Awaitable<bool> WriteLargeBody(std::string_view body);
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
+  // Returns when the kernel last received data from the peer.
+  Clock::time_point GetLastReceiveTime();
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
   void CloseSocket();
@@ -167,6 +169,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
+  Clock::time_point arrival_time_;  // Of a write.
   std::optional<Clock::time_point> first_call_time_;
   Duration call_allowance_{};
   std::string authorization_;

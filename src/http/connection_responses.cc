@@ -1,4 +1,5 @@
 // The writing half of Connection.
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/beast/http/status.hpp>
@@ -101,9 +102,18 @@ Awaitable<> Connection::FinishStream() {
 
 bool Connection::IsPeerConnected() { return IsSocketConnected(stream_.socket().native_handle()); }
 
+Connection::Clock::time_point Connection::GetLastReceiveTime() {
+  tcp_info info{};  // A failure leaves it zero.
+  socklen_t info_bytes = sizeof(info);
+  ::getsockopt(stream_.socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
+  return Clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
-  return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle()] {
-    return owner.expired() || !IsSocketConnected(socket_descriptor);
+  return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle(),
+          arrival_time = arrival_time_](Duration min_delay) {
+    return Clock::now() - arrival_time >= min_delay &&
+           (owner.expired() || !IsSocketConnected(socket_descriptor));
   };
 }
 

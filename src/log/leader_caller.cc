@@ -70,9 +70,8 @@ void LeaderCaller::SendCall(LeaderCall call) {
     // fault.
     policy.is_abandoned = [this, start_time = call.start_time,
                            is_abandoned = std::move(call.is_abandoned)] {
-      return (leader_change_time_ > start_time ||
-              GetTime() - start_time >= timeouts_.GetResendDelay()) &&
-             is_abandoned();
+      return is_abandoned(leader_change_time_ > start_time ? Duration(0)
+                                                           : timeouts_.GetResendDelay());
     };
   }
   auto complete_call = [this, start_time = call.start_time,
@@ -171,7 +170,7 @@ std::vector<NodeId> LeaderCaller::ListLeader(CallKind kind, TimePoint start_time
 void LeaderCaller::PrepareCopy(wire::Message& copy) {
   if (!copy.log().has_proposal()) return;
   wire::Proposal& proposal = *copy.mutable_log()->mutable_proposal();
-  proposal.set_term(term_);
+  proposal.set_term(std::max(term_, proposal.term()));
   proposal.set_client_id(client_id_);
   proposal.set_send_number(++last_send_number_);
 }

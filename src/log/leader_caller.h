@@ -13,15 +13,16 @@
 
 namespace spantree {
 
-// Returns true if nobody seems to wait for the result of a call any more.
-using AbandonmentCheck = std::function<bool()>;
+// Returns true if the request of a call reached this node at least `min_delay` ago, and nobody
+// seems to wait for its result any more.
+using AbandonmentCheck = std::function<bool(Duration min_delay)>;
 
 class LeaderCaller {
  public:
   LeaderCaller(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members);
 
-  // As Balancer::Call. Once a leader change or a missing reply has delayed the request, it is sent
-  // only while `is_abandoned` is empty or returns false.
+  // As Balancer::Call. Once a leader change or anything since its arrival has delayed the request,
+  // it is sent only while `is_abandoned` is empty or returns false.
   void Call(wire::Message request, CallKind kind, Callback<wire::Message> callback,
             AbandonmentCheck is_abandoned = nullptr);
   void HandleHint(NodeId sender, const wire::LeaderHint& hint);

@@ -171,7 +171,9 @@ TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheCrashOfTheLeaderGoesToItsSuccess
 TEST_F(RequestOutcomeTest, AbandonedWriteGoesToTheLeaderButNotToItsSuccessor) {
   const auto write_abandoned = [&](uint64_t link_id) {
     WriteRequest request = MakeWrite(link_id);
-    request.is_abandoned = [] { return true; };
+    request.is_abandoned = [&, arrival_time = cluster.world().GetTime()](Duration min_delay) {
+      return cluster.world().GetTime() - arrival_time >= min_delay;
+    };
     return cluster.Write(std::move(request));
   };
   EXPECT_TRUE(write_abandoned(1));
