@@ -1448,6 +1448,12 @@ components:
             Spantree-Generation-Id, beside Spantree-Cluster-Id. Any request with the header
             `Spantree-Min-Generation: CLUSTER_ID/GENERATION_ID` gets 503 from a node of that cluster
             whose generation is neither that one nor recovered from it.
+        origin_cluster_id:
+          type: string
+          pattern: "^[0-9]+$"
+          description: >-
+            The id of the cluster whose backup this one was restored from. Absent without a restore,
+            and if release 0.2.0 or an earlier one took or restored the backup.
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
         available: {type: boolean, description: "A majority of the log can store entries, and a forest replica and every slot are serving"}

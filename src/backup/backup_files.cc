@@ -66,6 +66,7 @@ void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
                                 {"files_checksum", std::to_string(manifest.files_checksum)}};
   if (!manifest.sources.empty()) fields.emplace("sources", FormatSources(manifest.sources));
   fields.emplace("protocol_version", manifest.protocol_version);
+  if (manifest.cluster_id != 0) fields.emplace("cluster_id", std::to_string(manifest.cluster_id));
   fields.emplace("checksum", ComputeFieldsChecksum(fields));
   ReplaceFile(files, kManifestName, serialize(fields) + '\n');
 }
@@ -101,6 +102,8 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
     if (fields.contains("sources")) manifest.sources = ParseSources(value);
     if (const boost::json::value* version = fields.if_contains("protocol_version"))
       manifest.protocol_version = version->to_number<uint32_t>();
+    if (const boost::json::value* cluster_id = fields.if_contains("cluster_id"))
+      manifest.cluster_id = std::stoull(cluster_id->as_string().c_str());
     if (lost_versions != nullptr)
       manifest.lost_versions = ParseLostVersions(lost_versions->as_array());
   } catch (const std::exception& cause) {

@@ -30,6 +30,7 @@ struct BackupManifest {
   bool has_version_gap = false;  // The updates file has a gap block. ReadManifest does not set it.
   std::vector<SourceState> sources;  // At the backup's version, without their sessions.
   uint32_t protocol_version = kFirstNegotiatedProtocol;  // No file has a later format.
+  uint64_t cluster_id = 0;  // Of the source. Releases through 0.2.0 do not store it.
 };
 
 // `checksums` are those of the slot files in slot order, then of the updates and the site names.

@@ -95,6 +95,7 @@ class BackupAttempt {
       checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));
     }
     manifest.protocol_version = client_.protocol_version();
+    if (source_) manifest.cluster_id = source_->cluster_id;
     manifest.files_checksum = CombineChecksums(checksums_);
     manifest.has_version_gap = has_version_gap_;
     manifest.unix_time_ms = GetUnixTimeMs();

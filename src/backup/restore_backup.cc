@@ -38,6 +38,7 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   restore.set_session(session.value);
   *restore.mutable_lost_versions() = backup.manifest().lost_versions;
   AddLostVersions(*restore.mutable_lost_versions(), backup.manifest().GetVersion(), base_version);
+  restore.mutable_lost_versions()->set_origin_cluster_id(backup.manifest().cluster_id);
   for (const SourceState& source : backup.manifest().sources) {
     *restore.add_sources() = EncodeSource(source);
   }

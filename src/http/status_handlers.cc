@@ -38,6 +38,8 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
       {"problems", json::value_from(problems)},
       {"services", std::move(services)}};
   if (!status.is_available) document["outage_cause"] = status.outage_cause;
+  if (const uint64_t origin_id = status.bounds.lost_versions.origin_cluster_id())
+    document["origin_cluster_id"] = std::to_string(origin_id);
   return json::serialize(document) + '\n';
 }
 

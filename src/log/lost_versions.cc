@@ -6,7 +6,8 @@
 
 namespace spantree {
 
-LostVersions::LostVersions(const wire::LostVersions& encoded) {
+LostVersions::LostVersions(const wire::LostVersions& encoded)
+    : origin_cluster_id_(encoded.origin_cluster_id()) {
   for (const wire::VersionRange& range : encoded.ranges()) {
     ranges_.at(range_count_++) = {Version(range.first()), Version(range.last())};
   }

@@ -24,6 +24,8 @@ class LostVersions {
   wire::LostVersions EncodeRanges() const;
   // Fails with HISTORY_TRUNCATED if `version` is lost.
   std::optional<Error> CheckVersion(Version version) const;
+  // As in wire::LostVersions. EncodeRanges omits it.
+  uint64_t origin_cluster_id() const { return origin_cluster_id_; }
 
  private:
   struct Range {
@@ -33,6 +35,7 @@ class LostVersions {
 
   std::array<Range, kMaxRangeCount> ranges_;
   size_t range_count_ = 0;
+  uint64_t origin_cluster_id_ = 0;
 };
 
 // Adds the versions above `backup_version` and below `base_version`. Beyond kMaxRangeCount it
