@@ -918,7 +918,7 @@ paths:
           in: query
           required: true
           description: At least the active version, which changes nothing
-          example: 6
+          example: 7
           schema: {type: integer}
       responses:
         "200": {$ref: "#/components/responses/Nodes"}
