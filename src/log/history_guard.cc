@@ -49,20 +49,19 @@ LogIndex GetDecidedIndex(const Raft& raft) {
   return log.FindFirstIndex([&](const EntryHeader& header) { return is_forced(header.index); });
 }
 
-}  // namespace
-
-LogIndex FindLastIndexInEpoch(const RaftLog& log) {
-  const LogHeader base = ToLogHeader(log.snapshot().last_header);
-  const Epoch last_epoch = GetLastLogHeader(log).epoch;
-  if (last_epoch == base.epoch) return base.index;
-  const LogIndex delta_index = FindFirstIndexAfter(log, Epoch(last_epoch.value - 1));
-  const Version version = GetLogHeader(log, delta_index).epoch_version;
-  if (version <= base.version) return base.index;
-  return FindFirstIndexAfter(log, Version(version.value - 1));
+LogIndex FindCommitIndexOfLastDelta(const RaftLog& log) {
+  const std::optional<LogHeader> delta = FindLastDelta(log);
+  if (!delta) return 0;
+  if (const LogIndex commit_index = GetDeltaCommitIndex(*delta)) return commit_index;
+  if (delta->epoch_version <= ToLogHeader(log.snapshot().last_header).version) return 0;
+  return FindFirstIndexAfter(log, Version(delta->epoch_version.value - 1));
 }
 
+}  // namespace
+
 LogIndex FindProvenCommitIndex(const RaftLog& log) {
-  return std::max(FindLastIndexInEpoch(log), log.recorded_commit_index());
+  return std::max(
+      {log.GetSnapshotIndex(), FindCommitIndexOfLastDelta(log), log.recorded_commit_index()});
 }
 
 void CheckLogCluster(const wire::Placement& placement, uint64_t cluster_id) {

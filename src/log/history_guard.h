@@ -14,10 +14,10 @@ enum class LogValidity : uint8_t {
   kDiverged,    // Entries that may be committed belong to a history that the node has left.
 };
 
-// An epoch covers only committed updates, so a delta proves their commit even if it is uncommitted
-// itself. That includes every acknowledged write, whose other evidence a crash can lose.
-LogIndex FindLastIndexInEpoch(const RaftLog& log);
-// Returns the last index that `log` itself shows to be committed.
+// Returns the last index that `log` itself shows to be committed. A delta proves the commit of its
+// updates even if it is uncommitted itself. That includes every acknowledged write, whose other
+// evidence a crash can lose. The claim of an unbound delta (log/log_header.h) can be false, and
+// then yields to any position of a later term (ContainsPosition).
 LogIndex FindProvenCommitIndex(const RaftLog& log);
 // Throws IoError if `placement`, the last map in a log, is of another cluster.
 void CheckLogCluster(const wire::Placement& placement, uint64_t cluster_id);

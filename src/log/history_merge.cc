@@ -11,8 +11,8 @@ namespace {
 // known before an election ended that timeline. An election also commits the entries of its winner.
 bool HasOwnCommits(const wire::History& history, const wire::History& other, uint64_t common) {
   const wire::Timeline* next = FindNextTimeline(history, common);
-  return !IsWithin(DecodePosition(next ? next->committed_position() : history.last_position()),
-                   GetTimelineEnd(other, common));
+  return !ContainsPosition(
+      other, common, DecodePosition(next ? next->committed_position() : history.last_position()));
 }
 
 // Of two diverged histories, one that lacks a known commit of the other is the fork, and otherwise

@@ -4,6 +4,7 @@
 #include "io/checksum.h"
 #include "log/messages.h"
 #include "log/packed_updates.h"
+#include "log/witness.h"
 
 namespace spantree {
 namespace {
@@ -102,9 +103,10 @@ KnownPayload::KnownPayload(std::string payload_bytes)
     : bytes(std::move(payload_bytes)), checksum(ComputeChecksum(bytes)) {}
 
 LogClient::LogClient(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members,
-                     const RelayOptions& relay_options)
+                     const RelayOptions& relay_options, const Witness* witness)
     : rpc_(rpc),
       timeouts_(monitor.timeouts()),
+      witness_(witness),
       leader_caller_(rpc, monitor, std::move(members)),
       read_balancer_(rpc, monitor),
       exchange_(rpc, monitor, relay_options) {}
@@ -215,6 +217,12 @@ void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
   record.set_coordinator(delta.coordinator);
   record.set_payload_hash(ComputeChecksum(delta.payload));
   record.set_payload(std::move(delta.payload));
+  // The witness covers the delta's inputs. A leader of an earlier term is deposed and may lack
+  // them, which release 0.2.0 does not check. It does refuse a proposal for another term.
+  if (witness_ != nullptr) {
+    message.mutable_log()->mutable_proposal()->set_term(
+        witness_->GetHistory().last_position().term());
+  }
   ProposePayload(std::move(message), CallKind::kIdempotentWrite,
                  DecodeReply(std::move(callback),
                              [epoch = delta.epoch](const wire::LogMessage&) { return epoch; }));

@@ -13,6 +13,8 @@
 
 namespace spantree {
 
+class Witness;
+
 struct WriteRequest {
   std::optional<SessionId> session;
   uint64_t sequence = 0;
@@ -105,9 +107,10 @@ struct ReadResult {
 
 class LogClient {
  public:
-  // It learns later lists than `members` from the replicas that it can still reach.
+  // It learns later lists than `members` from the replicas that it can still reach. `witness` is
+  // that of its node, or null outside a cluster's services.
   LogClient(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members,
-            const RelayOptions& relay_options);
+            const RelayOptions& relay_options, const Witness* witness = nullptr);
 
   // Passes on a committed list from another source. An older one is ignored.
   void UpdateMembers(const wire::LogMembers& members) { leader_caller_.UpdateMembers(members); }
@@ -128,7 +131,7 @@ class LogClient {
   // Starts a restore in an empty log, or gives that of the same backup a new session. Idempotent.
   void StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback);
   // Commits `delta` if the last epoch is delta.epoch - 1; otherwise the error is STALE_EPOCH. After
-  // any other error the outcome is unknown.
+  // any other error the outcome is unknown. Its updates and its base epoch must be committed.
   void CommitDelta(DeltaRecord delta, Callback<Epoch> callback);
   // Linearizable: the bounds include everything committed before this call. Concurrent calls are
   // batched. Fails with UNAVAILABLE within 0.5 s if no majority is reachable.
@@ -152,6 +155,7 @@ class LogClient {
 
   Rpc& rpc_;
   const Timeouts& timeouts_;
+  const Witness* witness_;
   LeaderCaller leader_caller_;
   Balancer read_balancer_;
   PayloadExchange exchange_;

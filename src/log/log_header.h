@@ -30,7 +30,7 @@ struct LogHeader {
   uint64_t payload_hash = 0;
 
   SessionId session;          // kUpdatesEntry; 0 for none.
-  uint64_t sequence = 0;      // kUpdatesEntry. For a command, see log/version_gap.h.
+  uint64_t sequence = 0;      // kUpdatesEntry. See also GetDeltaCommitIndex and version_gap.h.
   uint32_t update_count = 0;  // kUpdatesEntry.
   NodeId coordinator = 0;     // kDeltaEntry. For kUpdatesEntry, EntryHeader::prefix_bytes.
 };
@@ -48,6 +48,12 @@ inline LogHeader GetLogHeader(const RaftLog& log, LogIndex index) {
 }
 inline LogHeader GetLastLogHeader(const RaftLog& log) { return ToLogHeader(log.GetLastHeader()); }
 
+// Returns the leader's commit index when it appended `delta`. That prefix has the delta's updates
+// and its base epoch. It is 0 for an unbound delta, which a leader of release 0.2.0 or earlier
+// appended: a deposed one may have had other updates at those versions.
+inline LogIndex GetDeltaCommitIndex(const LogHeader& delta) { return delta.sequence; }
+inline void SetDeltaCommitIndex(LogHeader& delta, LogIndex index) { delta.sequence = index; }
+
 // These return the index of the first update or delta after the argument.
 inline LogIndex FindFirstIndexAfter(const RaftLog& log, Version version) {
   return log.FindFirstIndex(
@@ -56,6 +62,13 @@ inline LogIndex FindFirstIndexAfter(const RaftLog& log, Version version) {
 inline LogIndex FindFirstIndexAfter(const RaftLog& log, Epoch epoch) {
   return log.FindFirstIndex(
       [=](const EntryHeader& header) { return ToLogHeader(header).epoch > epoch; });
+}
+
+// Returns nullopt if the snapshot covers every delta.
+inline std::optional<LogHeader> FindLastDelta(const RaftLog& log) {
+  const Epoch last_epoch = GetLastLogHeader(log).epoch;
+  if (last_epoch == ToLogHeader(log.snapshot().last_header).epoch) return std::nullopt;
+  return GetLogHeader(log, FindFirstIndexAfter(log, Epoch(last_epoch.value - 1)));
 }
 
 }  // namespace spantree

@@ -99,6 +99,7 @@ void LogState::Apply(const Entry& entry) {
   if (header.kind == kDeltaEntry) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
+    pending_writes_.RecordEpoch(header.epoch_version);
   } else if (header.kind == kUpdatesEntry) {
     RecordWrite(entry);
   }
@@ -130,6 +131,11 @@ void LogState::RecordWrite(const Entry& entry) {
                  header.index);
   catalog_.RecordWrite(header.session, last_header_.version, header.update_count, effects);
   if (header.session == SessionId()) return;
+  // The writes of a bulk run are confirmed before their epoch, and no read waits for them.
+  if (header.update_count > 0 && header.bulk_role == BulkRole::kNone) {
+    pending_writes_.RecordWrite(
+        header.session, catalog_.job_table().FindJobOfSession(header.session), header.version);
+  }
   const uint64_t request_hash = prefix.empty() ? header.payload_hash : effects.request_hash();
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
                              {{last_header_.version + 1, header.version}, request_hash});

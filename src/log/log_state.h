@@ -4,6 +4,7 @@
 
 #include "log/catalog.h"
 #include "log/log_header.h"
+#include "log/pending_writes.h"
 #include "log/session_table.h"
 #include "raft/incarnation_table.h"
 
@@ -24,6 +25,7 @@ class LogState {
   const Catalog& catalog() const { return catalog_; }
   const std::map<SessionId, Session>& sessions() const { return session_table_.sessions(); }
   const SessionTable& session_table() const { return session_table_; }
+  const PendingWrites& pending_writes() const { return pending_writes_; }
   const wire::Placement& placement() const { return placement_; }
   uint64_t last_delta_hash() const { return last_delta_hash_; }
   uint64_t forced_recovery_count() const { return forced_recovery_count_; }
@@ -48,6 +50,7 @@ class LogState {
   LogHeader last_header_;
   Catalog catalog_;
   SessionTable session_table_;
+  PendingWrites pending_writes_;
   wire::Placement placement_;
   wire::LogMembers members_;
   wire::History history_;  // Only its timelines.

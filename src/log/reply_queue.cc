@@ -22,16 +22,19 @@ wire::Message MakeWriteReply(VersionRange versions) {
 
 bool ReplyQueue::IsFull() const {
   return replies_.size() + unrecorded_replies_.size() + writes_.size() + reads_.size() +
-             majority_checks_.size() >=
+             revealing_replies_.size() + majority_checks_.size() >=
          kMaxPendingReplies;
 }
 
-void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply) {
-  replies_.push_back({caller, raft_.log().GetLastIndex(), std::move(reply)});
+void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply,
+                                  Version revealed_version) {
+  replies_.push_back({caller, raft_.log().GetLastIndex(), std::move(reply), revealed_version});
 }
 
-void ReplyQueue::ReplyAfterCommitRecord(const Caller& caller, wire::Message reply) {
-  unrecorded_replies_.push_back({caller, raft_.log().GetLastIndex(), std::move(reply)});
+void ReplyQueue::ReplyAfterCommitRecord(const Caller& caller, wire::Message reply,
+                                        Version revealed_version) {
+  unrecorded_replies_.push_back(
+      {caller, raft_.log().GetLastIndex(), std::move(reply), revealed_version});
 }
 
 bool ReplyQueue::NeedsCommitRecord() const {
@@ -41,7 +44,7 @@ bool ReplyQueue::NeedsCommitRecord() const {
 void ReplyQueue::HandleCommitRecord() {
   for (; NeedsCommitRecord(); unrecorded_replies_.pop_front()) {
     PendingReply& pending = unrecorded_replies_.front();
-    ReplyAfterCommit(pending.caller, std::move(pending.reply));
+    ReplyAfterCommit(pending.caller, std::move(pending.reply), pending.revealed_version);
   }
 }
 
@@ -51,19 +54,26 @@ void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
   writes_.emplace(versions.last, PendingWrite{caller, versions.first, deadline});
 }
 
-void ReplyQueue::ConfirmBulkWrite(const Caller& caller, VersionRange versions) {
-  ReplyAfterCommitRecord(caller, MakeWriteReply(versions));
+void ReplyQueue::ConfirmBulkWrite(const Caller& caller, VersionRange versions,
+                                  Version revealed_version) {
+  ReplyAfterCommitRecord(caller, MakeWriteReply(versions), revealed_version);
+}
+
+bool ReplyQueue::ReserveReadBytes(const Caller& caller, size_t byte_count) {
+  if (read_bytes_ + byte_count > kMaxPendingReadBytes) {
+    rpc_.ReplyWithError(
+        caller,
+        {wire::OVERLOADED,
+         fmt::format("{} bytes of reads await the log leader's confirmation", read_bytes_)});
+    return false;
+  }
+  read_bytes_ += byte_count;
+  return true;
 }
 
 void ReplyQueue::ReplyAfterConfirmation(const Caller& caller, uint64_t round, size_t request_bytes,
                                         ReplyBuilder build_reply) {
-  if (read_bytes_ + request_bytes > kMaxPendingReadBytes) {
-    return rpc_.ReplyWithError(
-        caller,
-        {wire::OVERLOADED,
-         fmt::format("{} bytes of reads await the log leader's confirmation", read_bytes_)});
-  }
-  read_bytes_ += request_bytes;
+  if (!ReserveReadBytes(caller, request_bytes)) return;
   reads_.push_back({caller, round, request_bytes,
                     rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout, std::move(build_reply)});
 }
@@ -75,9 +85,9 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
     // The epoch of a bulk run that precedes a recovery ends at a lost version.
     const Version gap_end = GetGapEnd(bounds.lost_versions());
     bounds.set_observable_version(
-        std::max({min_observable_version_, GetAcknowledgedVersion(committed), gap_end}).value);
+        std::max({inherited_version_, GetAcknowledgedVersion(committed), gap_end}).value);
     bounds.set_placement_revision(committed.placement().revision());
-    return message;
+    return ReadReply{std::move(message)};
   });
 }
 
@@ -98,6 +108,21 @@ void ReplyQueue::RemoveFirstRead() {
   reads_.pop_front();
 }
 
+void ReplyQueue::AwaitEpoch(Version revealed_version, RevealingReply reply) {
+  reply.deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout;
+  revealing_replies_.emplace(revealed_version, std::move(reply));
+}
+
+void ReplyQueue::SendReadReply(const Caller& caller, ReadReply reply,
+                               Version acknowledged_version) {
+  if (reply.revealed_version <= acknowledged_version)
+    return rpc_.Reply(caller, std::move(reply.message));
+  const size_t byte_count = reply.message.ByteSizeLong();
+  if (!ReserveReadBytes(caller, byte_count)) return;
+  AwaitEpoch(reply.revealed_version,
+             {.caller = caller, .reply = std::move(reply.message), .read_bytes = byte_count});
+}
+
 void ReplyQueue::SendFinalReplies(const LogState& committed) {
   const uint64_t round = reads_.empty() && majority_checks_.empty() ? 0 : raft_.GetConfirmedRound();
   for (; !majority_checks_.empty() && majority_checks_.front().round <= round;
@@ -107,24 +132,41 @@ void ReplyQueue::SendFinalReplies(const LogState& committed) {
 
   const LogHeader& header = committed.last_header();
   if (header.term != raft_.term()) return;
+  const Version version = GetAcknowledgedVersion(committed);
   for (; !replies_.empty() && replies_.front().index <= header.index; replies_.pop_front()) {
-    rpc_.Reply(replies_.front().caller, std::move(replies_.front().reply));
+    auto& [caller, index, reply, revealed_version] = replies_.front();
+    if (revealed_version <= version) {
+      rpc_.Reply(caller, std::move(reply));
+    } else {
+      const bool is_refusal = reply.has_error();
+      AwaitEpoch(revealed_version, {caller, std::move(reply), /*is_outcome_unknown=*/!is_refusal});
+    }
   }
 
-  const Version version = GetAcknowledgedVersion(committed);
   for (; !writes_.empty() && writes_.begin()->first <= version; writes_.erase(writes_.begin())) {
     const auto& [last_version, write] = *writes_.begin();
     rpc_.Reply(write.caller, MakeWriteReply({write.first_version, last_version}));
   }
 
+  while (!revealing_replies_.empty() && revealing_replies_.begin()->first <= version) {
+    auto entry = revealing_replies_.extract(revealing_replies_.begin());
+    read_bytes_ -= entry.mapped().read_bytes;
+    rpc_.Reply(entry.mapped().caller, std::move(entry.mapped().reply));
+  }
+
   for (; !reads_.empty() && reads_.front().round <= round; RemoveFirstRead()) {
-    rpc_.Reply(reads_.front().caller, reads_.front().build_reply(committed));
+    SendReadReply(reads_.front().caller, reads_.front().build_reply(committed), version);
   }
 }
 
 void ReplyQueue::DropExpiredRequests() {
   const TimePoint now = rpc_.runtime().GetTime();
   std::erase_if(writes_, [&](const auto& write) { return write.second.deadline < now; });
+  std::erase_if(revealing_replies_, [&](const auto& entry) {
+    const bool is_expired = entry.second.deadline < now;
+    if (is_expired) read_bytes_ -= entry.second.read_bytes;
+    return is_expired;
+  });
   while (!reads_.empty() && reads_.front().deadline < now) RemoveFirstRead();
   std::erase_if(majority_checks_, [&](const PendingRead& check) { return check.deadline < now; });
 }
@@ -135,6 +177,9 @@ void ReplyQueue::RedirectAll(const wire::LeaderHint& hint, const LogState& commi
       const bool is_refusal = pending.reply.has_error();
       rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/!is_refusal));
     }
+  }
+  for (const auto& [revealed_version, pending] : revealing_replies_) {
+    rpc_.Reply(pending.caller, MakeRedirect(hint, pending.is_outcome_unknown));
   }
   for (const auto& [last_version, write] : writes_) {
     wire::Message message = MakeRedirect(hint, /*is_outcome_unknown=*/true);

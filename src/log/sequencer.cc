@@ -1,6 +1,7 @@
 // Sessions, deltas and commands. Writes are in sequencer_writes.cc.
 #include "log/sequencer.h"
 
+#include "io/supported_protocols.h"
 #include "log/messages.h"
 #include "log/version_gap.h"
 
@@ -21,6 +22,14 @@ Error MakeQueueFullError() {
   return {wire::OVERLOADED, "the log leader has too many open requests"};
 }
 
+// True if a leader of an earlier release may have revealed writes that no epoch covers: 0.1.0
+// acknowledged them, and 0.2.0 returned their source offsets.
+bool MayFollowEarlierRelease(const RaftLog& log, const LogState& tail) {
+  const std::optional<LogHeader> delta = FindLastDelta(log);
+  return tail.placement().protocol_version() < kProtocolVersion7 ||
+         (delta && GetDeltaCommitIndex(*delta) == 0);
+}
+
 }  // namespace
 
 Sequencer::Sequencer(Rpc& rpc, Raft& raft, const LogState& committed, const LogOptions& options,
@@ -34,7 +43,10 @@ Sequencer::Sequencer(Rpc& rpc, Raft& raft, const LogState& committed, const LogO
       log_time_origin_(rpc.runtime().GetTime() - GetLastLogHeader(raft.log()).log_time),
       tail_(committed),
       bulk_admission_(raft.log(), committed, options, rpc.runtime().GetFileSystem()),
-      replies_(rpc, raft, options, bulk_admission_.GetAcknowledgementBound()) {}
+      replies_(rpc, raft, options,
+               MayFollowEarlierRelease(raft.log(), UpdateTailState())
+                   ? bulk_admission_.GetAcknowledgementBound()
+                   : Version()) {}
 
 void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (replies_.IsFull()) {
@@ -119,6 +131,9 @@ void Sequencer::RecordLogTime() {
 void Sequencer::RedirectAll(const wire::LeaderHint& hint) {
   replies_.RedirectAll(hint, committed_);
   RefuseQueuedWrites();
+  if (early_delta_) {
+    rpc_.Reply(early_delta_->caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
+  }
   if (source_replay_ && source_replay_->caller) {
     rpc_.Reply(*source_replay_->caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
   }
@@ -161,9 +176,9 @@ void Sequencer::AppendCommand(const wire::LogCommand& command) {
   AppendEntry(header, std::move(payload));
 }
 
-void Sequencer::RefuseFinally(const Caller& caller, const Error& error) {
+void Sequencer::RefuseFinally(const Caller& caller, const Error& error, Version revealed_version) {
   AppendCommand({});
-  replies_.ReplyAfterCommit(caller, MakeErrorMessage(error));
+  replies_.ReplyAfterCommit(caller, MakeErrorMessage(error), revealed_version);
 }
 
 // Deltas and commands are exempt: they lead to the truncation that frees space.
@@ -211,6 +226,19 @@ std::optional<Error> Sequencer::CheckSession(SessionId id) {
   return Error{wire::SESSION_EXPIRED, fmt::format("session {} is expired or unknown", id)};
 }
 
+// The resolution of the log time bounds the number of these entries, also on a full disk.
+void Sequencer::RecordSessionUse(SessionId id) {
+  const auto session = tail_.sessions().find(id);
+  if (session == tail_.sessions().end() || IsExpired(session->second) ||
+      GetLogTime() - session->second.last_use <
+          options_.session_timeout / kMaxLogTimeRecordsPerSessionTimeout) {
+    return;
+  }
+  wire::CatalogRequest request;
+  request.set_renew_session(id.value);
+  AppendCatalogCommand(request);
+}
+
 void Sequencer::ExpireSessions() {
   wire::LogCommand command;
   command.set_expire_sessions_before_us((GetLogTime() - options_.session_timeout).count());
@@ -246,11 +274,35 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
                    fmt::format("version={} of epoch={} is outside [{}, {}]", header.epoch_version,
                                header.epoch, last.epoch_version, last.version)});
     }
+    if (!HasCommittedInputs(delta)) {
+      // Any valid delta may win, so one suffices.
+      if (!early_delta_) return void(early_delta_.emplace(caller, std::move(delta)));
+      return rpc_.ReplyWithError(
+          caller, {wire::OVERLOADED, fmt::format("a delta of epoch={} awaits the log's commit",
+                                                 early_delta_->delta.epoch())});
+    }
+    SetDeltaCommitIndex(header, committed_.last_header().index);
     const bool is_bulk_delta = delta.payload().starts_with(kBulkDeltaMarker);
     AppendEntry(header, std::move(*delta.mutable_payload()));
     bulk_admission_.RecordDelta(header, is_bulk_delta);
   }
   replies_.ReplyAfterCommit(caller, MakeProposalReply());
+}
+
+// The proposer has read committed entries. A deposed leader can have other entries with their
+// versions and epochs, but never commits those. A commit in this term also keeps the position that
+// the delta records from being disproved (ContainsPosition).
+bool Sequencer::HasCommittedInputs(const wire::DeltaRecord& delta) const {
+  const LogHeader& committed = committed_.last_header();
+  return committed.term == term_ && committed.version >= Version(delta.version()) &&
+         committed.epoch + 1 >= Epoch(delta.epoch());
+}
+
+void Sequencer::ResumeEarlyDelta() {
+  if (!early_delta_ || !HasCommittedInputs(early_delta_->delta) || raft_.IsTransferringLeadership())
+    return;
+  EarlyDelta early_delta = *std::exchange(early_delta_, std::nullopt);
+  CommitDelta(early_delta.caller, std::move(early_delta.delta));
 }
 
 }  // namespace spantree

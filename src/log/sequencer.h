@@ -5,6 +5,9 @@
 // leader has been deposed. So a final refusal waits for the commit of an entry appended after the
 // request arrived. Refusals that only ask for a retry go out at once.
 //
+// For the same reason a delta waits until this log has committed its updates and its base epoch.
+// Versions and epoch numbers identify content only in the committed prefix.
+//
 // Writes are handled in the order of their arrival. One that lacks only newer memory reports waits
 // for them in a queue, and so do all later ones: neither its retry nor its client's next write may
 // be answered while it can still apply.
@@ -45,7 +48,8 @@ class Sequencer {
   void SetOutageRefusal(std::optional<Error> refusal) { outage_refusal_ = std::move(refusal); }
 
   void HandleTick();
-  // Appends a CommitRecord if a reply waits for one. Call it before Raft::TakeOutput.
+  // Appends the delta and the CommitRecord that wait for the current commit index, if any. Call it
+  // before Raft::TakeOutput.
   void RecordCommits();
   void SendFinalReplies() { replies_.SendFinalReplies(committed_); }
   // Answers every open request at the end of the term.
@@ -76,6 +80,11 @@ class Sequencer {
     std::optional<LogState> state;
     std::optional<wire::Message> reply;
   };
+  // A delta whose updates or base epoch this leader has not committed yet.
+  struct EarlyDelta {
+    Caller caller;
+    wire::DeltaRecord delta;
+  };
   using EarlyWrites = std::multimap<std::pair<SessionId, uint64_t>, EarlyWrite>;
 
   // sequencer.cc
@@ -85,19 +94,26 @@ class Sequencer {
   LogHeader MakeNextHeader(EntryKind kind, uint64_t payload_hash) const;
   void AppendEntry(LogHeader header, std::string payload);
   void AppendCommand(const wire::LogCommand& command);
-  void RefuseFinally(const Caller& caller, const Error& error);
+  // The refusal reveals the outcome of the write that ends at `revealed_version`, if that is not 0.
+  void RefuseFinally(const Caller& caller, const Error& error, Version revealed_version = {});
   std::optional<Error> CheckStorage() const;
   void CreateSession(const Caller& caller);
   bool IsExpired(const Session& session) const;
   // Returns SESSION_EXPIRED unless `id` is open at the end of the log.
   std::optional<Error> CheckSession(SessionId id);
+  // Restarts the idle time of `id`, if it is open, for a request that appends no entry of its own.
+  void RecordSessionUse(SessionId id);
   void ExpireSessions();
   void EvictSessions();
   void RecordLogTime();
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
+  bool HasCommittedInputs(const wire::DeltaRecord& delta) const;
+  void ResumeEarlyDelta();
 
   // sequencer_catalog.cc
   void HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request);
+  // Returns the last version of the pending writes whose outcome the reply reveals, or 0.
+  Version GetRevealedVersion(const wire::CatalogRequest& request, bool is_refused) const;
   // Returns the new names among `lines`. Unless this is a dry run, the next entry must store them.
   Result<std::string> AdmitSiteNames(std::string_view lines, const wire::LookAlikeKeys& keys,
                                      bool is_dry_run = false);
@@ -129,6 +145,8 @@ class Sequencer {
   void RefuseQueuedWrites();
   void HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);
+  // Names what `write` would store besides its updates, but its sequence has not. Empty if nothing.
+  std::string_view FindUnstoredEffect(const wire::WriteProposal& write) const;
   std::optional<Error> CheckAdmission(const wire::WriteProposal& write, uint64_t put_count);
   void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
                    std::string new_site_names);
@@ -165,6 +183,7 @@ class Sequencer {
   TimePoint release_end_time_ = TimePoint::min();
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;
+  std::optional<EarlyDelta> early_delta_;
   std::shared_ptr<SourceReplay> source_replay_;
   uint64_t tick_count_ = 0;
 };

@@ -62,14 +62,14 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
   return std::nullopt;
 }
 
-wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
-  if (const auto error = CheckRestoreIsComplete(committed)) return MakeErrorMessage(*error);
+ReplyQueue::ReadReply FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
+  if (const auto error = CheckRestoreIsComplete(committed)) return {MakeErrorMessage(*error)};
   const SiteNameTable& names = committed.catalog().GetSiteNames();
   wire::Message message;
   wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
   if (sites.ids().empty()) FillSiteNamePage(names.lines(), sites, reply);
   AppendSiteNames(names, sites, *reply.mutable_site_names());
-  return message;
+  return {std::move(message)};
 }
 
 }  // namespace
@@ -105,18 +105,40 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
   if (!error && (changes_source || (request.has_add_site_names() && !request.is_from_backup()))) {
     error = CheckRestoreIsComplete(tail_);
   }
-  if (error) return rpc_.ReplyWithError(caller, *error);
+  if (error) {
+    RecordSessionUse(SessionId(request.renew_session()));
+    return rpc_.ReplyWithError(caller, *error);
+  }
   const Result<wire::CatalogReply> result = ChangeCatalog(request);
-  if (!result) return RefuseFinally(caller, result.error());
+  const Version revealed_version = GetRevealedVersion(request, /*is_refused=*/!result);
+  if (!result) return RefuseFinally(caller, result.error(), revealed_version);
   wire::Message message;
   *message.mutable_log()->mutable_catalog_reply() = *result;
   if (request.has_add_site_names() && !request.is_dry_run()) {
     return replies_.ReplyAfterCommitRecord(caller, std::move(message));
   }
-  replies_.ReplyAfterCommit(caller, std::move(message));
+  replies_.ReplyAfterCommit(caller, std::move(message), revealed_version);
+}
+
+// Fields of another body than the request's are 0, which is no session.
+Version Sequencer::GetRevealedVersion(const wire::CatalogRequest& request, bool is_refused) const {
+  const PendingWrites& writes = tail_.pending_writes();
+  Version version;
+  for (const uint64_t id : {request.close_session(), request.finish_job_of_session(),
+                            request.renew_session(), request.guard_link_ids().session(),
+                            request.start_job().session(), request.delete_source().session()}) {
+    if (!tail_.sessions().contains(SessionId(id))) {
+      version = std::max(version, writes.GetSessionVersion(SessionId(id)));
+    }
+  }
+  // These end the job's previous session, and a start also returns its count or offset.
+  if (is_refused || !(request.has_start_job() || request.has_delete_source())) return version;
+  return std::max(version, writes.GetJobVersion(request.has_start_job() ? request.start_job()
+                                                                        : request.delete_source()));
 }
 
 void Sequencer::RecordCommits() {
+  ResumeEarlyDelta();
   if (!replies_.NeedsCommitRecord()) return;
   wire::LogCommand command;
   command.mutable_commit_record()->set_commit_index(raft_.commit_index());
@@ -174,7 +196,6 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   const wire::Job& job = *table.FindJobOfSession(session);
   wire::CatalogReply reply;
   if (IsSource(job)) {
-    replies_.RaiseObservableVersion(bulk_admission_.GetAcknowledgementBound());
     *reply.add_sources() = job;
     return reply;
   }

@@ -21,7 +21,7 @@ wire::Message FindSources(const wire::SourceQuery& query, const LogState& state)
 
 }  // namespace
 
-// Linearizable reads do not wait for a bulk run's epoch, so they could lack an offset's updates.
+// The updates of an offset may await that epoch, which can take far longer than a call's timeout.
 std::optional<Error> Sequencer::CheckOffsetsAreReadable() const {
   if (!bulk_admission_.IsRunAwaitingEpoch()) return std::nullopt;
   return Error{wire::OVERLOADED,
@@ -30,12 +30,14 @@ std::optional<Error> Sequencer::CheckOffsetsAreReadable() const {
 
 void Sequencer::HandleSourceQuery(const Caller& caller, const wire::SourceQuery& query) {
   if (query.has_at_version()) return StartSourceReplay(caller, query);
-  const auto build_reply = [this, query](const LogState& committed) {
-    if (const auto error = CheckOffsetsAreReadable()) return MakeErrorMessage(*error);
-    // An offset is committed before the epoch of its updates, which a later read must include.
-    replies_.RaiseObservableVersion(
-        std::min(committed.last_header().version, bulk_admission_.GetAcknowledgementBound()));
-    return FindSources(query, committed);
+  const auto build_reply = [this, query](const LogState& committed) -> ReplyQueue::ReadReply {
+    if (const auto error = CheckOffsetsAreReadable()) return {MakeErrorMessage(*error)};
+    ReplyQueue::ReadReply reply{FindSources(query, committed)};
+    for (const wire::Job& source : reply.message.log().catalog_reply().sources()) {
+      reply.revealed_version =
+          std::max(reply.revealed_version, committed.pending_writes().GetJobVersion(source));
+    }
+    return reply;
   };
   replies_.ReplyAfterConfirmation(caller, raft_.StartConfirmationRound(),
                                   query.source_name().size(), build_reply);

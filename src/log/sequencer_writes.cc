@@ -1,6 +1,7 @@
 // The path of a write: queue, sequence check, admission control, append.
 #include <set>
 
+#include "graph/check.h"
 #include "log/messages.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
@@ -111,6 +112,7 @@ void Sequencer::RefuseQueuedWrites() {
 void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count) {
   if (write.has_session() && !CheckSequence(caller, write)) return;
   if (const std::optional<Error> error = CheckAdmission(write, put_count)) {
+    RecordSessionUse(SessionId(write.session()));
     return rpc_.ReplyWithError(caller, *error);
   }
   if (write.has_session() &&
@@ -127,7 +129,7 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write, uin
 bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& write) {
   const SessionId id(write.session());
   if (const std::optional<Error> error = CheckSession(id)) {
-    RefuseFinally(caller, *error);
+    RefuseFinally(caller, *error, tail_.pending_writes().GetSessionVersion(id));
     return false;
   }
 
@@ -147,10 +149,33 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
         caller, {wire::SEQUENCE_CONFLICT,
                  fmt::format("sequence {} of session {} was used for other updates{}", sequence, id,
                              write.has_source_offset() ? " or another offset" : "")});
+  } else if (const std::string_view effect = FindUnstoredEffect(write); !effect.empty()) {
+    RefuseFinally(
+        caller, {wire::SEQUENCE_CONFLICT,
+                 fmt::format("sequence {} of session {} was used with {}", sequence, id, effect)});
   } else {
+    RecordSessionUse(id);
     ReplyToWrite(caller, write, original->versions);
   }
   return false;
+}
+
+// The request hash omits both effects, and leaders of all releases must compute the same one. No
+// name is ever removed, and a job has the checksum of its session's last request.
+std::string_view Sequencer::FindUnstoredEffect(const wire::WriteProposal& write) const {
+  const SessionId id(write.session());
+  const wire::Job* job = tail_.catalog().job_table().FindJobOfSession(id);
+  if (write.has_job_checksum() && write.sequence() == tail_.sessions().at(id).last_sequence &&
+      !(job != nullptr && job->has_checksum() && job->checksum() == write.job_checksum())) {
+    return "another job_checksum";
+  }
+  if (write.site_names().empty()) return {};
+  try {
+    if (tail_.catalog().GetSiteNames().FindNewLines(write.site_names()).empty()) return {};
+  } catch (const InputError&) {
+    return "other site names, since these are invalid";
+  }
+  return "other site names";
 }
 
 std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
@@ -224,7 +249,9 @@ void Sequencer::ReplyToWrite(const Caller& caller, const wire::WriteProposal& wr
                              VersionRange versions) {
   const bool is_bulk_request = write.bulk_role() != 0;
   if (write.update_count() == 0) {
-    replies_.ConfirmBulkWrite(caller, VersionRange());  // No epoch follows it either.
+    // No epoch follows it either, but it reveals that the session's earlier writes are stored.
+    replies_.ConfirmBulkWrite(caller, VersionRange(),
+                              tail_.pending_writes().GetSessionVersion(SessionId(write.session())));
   } else if (is_bulk_request && bulk_admission_.HasRunAtOrAfter(versions.last)) {
     replies_.ConfirmBulkWrite(caller, versions);
   } else {

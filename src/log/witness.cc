@@ -76,7 +76,9 @@ const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition 
   if (!IsComparablePosition(history_, timeline_id, first_release_recovery_count)) return nullptr;
   const wire::Timeline& last = GetLastTimeline(history_);
   if (timeline_id == last.id()) {
-    if (position.index > history_.last_position().index()) {
+    // The terms of timeline 0 are not comparable, as in ContainsPosition.
+    const LogPosition end = DecodePosition(history_.last_position());
+    if (last.number() > 0 ? position > end : position.index > end.index) {
       *history_.mutable_last_position() = EncodePosition(position);
     }
     return &last;
@@ -84,8 +86,8 @@ const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition 
   const auto found = std::ranges::find(history_.timelines(), timeline_id, &wire::Timeline::id);
   const wire::Timeline& timeline =
       found == history_.timelines().end() ? wire::Timeline::default_instance() : *found;
-  const bool contains_position = timeline.id() == timeline_id &&
-                                 IsWithin(position, GetTimelineEnd(history_, timeline.number()));
+  const bool contains_position =
+      timeline.id() == timeline_id && ContainsPosition(history_, timeline.number(), position);
   return contains_position ? &timeline : nullptr;
 }
 

@@ -64,10 +64,20 @@ LogPosition GetTimelineEnd(const wire::History& history, uint64_t number) {
   return DecodePosition(next ? next->base_position() : history.last_position());
 }
 
+bool ContainsPosition(const wire::History& history, uint64_t number, LogPosition committed) {
+  const LogPosition end = GetTimelineEnd(history, number);
+  if (IsWithin(committed, end)) return true;
+  // Terms are comparable only within one timeline. Timeline 0 can span forced recoveries, and `end`
+  // is in another timeline if the next one is omitted.
+  const wire::Timeline* next = FindNextTimeline(history, number);
+  return committed.term < end.term && (!next || next->number() == number + 1) &&
+         std::ranges::count(history.timelines(), number, &wire::Timeline::number) > 0;
+}
+
 bool ContainsHistory(const wire::History& history, const wire::History& prefix) {
   const uint64_t number = GetLastTimeline(prefix).number();
   return FindLastCommonTimeline(history, prefix) == number &&
-         IsWithin(DecodePosition(prefix.last_position()), GetTimelineEnd(history, number));
+         ContainsPosition(history, number, DecodePosition(prefix.last_position()));
 }
 
 LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& committed) {

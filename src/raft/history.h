@@ -28,6 +28,10 @@ inline bool IsWithin(LogPosition committed, LogPosition end) {
   return committed.term <= end.term && committed.index <= end.index;
 }
 
+// True if `history` contains `committed`, a position in its timeline `number`, or disproves that
+// commit. A later term at the same or a lower index disproves it: a deposed leader of release 0.2.0
+// can claim the commit of entries that its successor has replaced.
+bool ContainsPosition(const wire::History& history, uint64_t number, LogPosition committed);
 // True if `prefix` equals `history` or is a prefix of it.
 bool ContainsHistory(const wire::History& history, const wire::History& prefix);
 // `log` includes uncommitted entries. Returns the index after which `committed` contradicts it, or

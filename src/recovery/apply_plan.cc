@@ -28,6 +28,12 @@ Entry MakeRecoveryEntry(const EntryHeader& previous, const wire::RecoveryPlan& p
   return entry;
 }
 
+Entry MakeEpochTruncationEntry(const EntryHeader& previous) {
+  wire::LogCommand command;
+  command.mutable_truncation()->set_epoch(ToLogHeader(previous).epoch.value);
+  return MakeEntry(previous, EntryKind::kCommand, command.SerializeAsString());
+}
+
 // Every voter counts as intact: the generation has committed nothing that it could have lost.
 void UpdateLog(FileSystem& files, const wire::PendingRecovery& recovery) {
   const wire::RecoveryPlan& plan = recovery.plan();
@@ -44,7 +50,8 @@ void UpdateLog(FileSystem& files, const wire::PendingRecovery& recovery) {
   const LogPosition position = DecodePosition(plan.history().last_position());
   WriteBatch batch{.hard_state = HardState{.term = position.term, .has_joined = true},
                    .is_only_copy = true};
-  if (node == plan.source_node() && last.GetPosition() != position) {
+  const bool is_source = node == plan.source_node();
+  if (is_source && last.term != position.term) {
     const LogPosition base = DecodePosition(GetLastTimeline(plan.history()).base_position());
     if (last.GetPosition() != base) {
       throw IoError(
@@ -53,6 +60,10 @@ void UpdateLog(FileSystem& files, const wire::PendingRecovery& recovery) {
                       base.index, last.index, kRecoveryFileName));
     }
     batch.entries.push_back(MakeRecoveryEntry(last, plan));
+  }
+  if (is_source && plan.rebuilds_forest() && last.index <= position.index) {
+    batch.entries.push_back(
+        MakeEpochTruncationEntry(batch.entries.empty() ? last : batch.entries.back().header));
   }
   if (!store.Write(batch, /*reserved_bytes=*/0)) {
     throw IoError(

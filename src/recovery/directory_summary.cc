@@ -47,6 +47,22 @@ void SampleEntries(const RaftLog& log, wire::StoredLogSummary& summary) {
   }
 }
 
+// A leader of a later term has only valid deltas. Timeline 0 is of a release without witnesses, so
+// nothing could ever confirm its deltas.
+void SummarizeUnboundDelta(const RaftLog& log, wire::StoredLogSummary& summary) {
+  const std::optional<LogHeader> delta = FindLastDelta(log);
+  if (!delta || GetDeltaCommitIndex(*delta) > 0 || delta->term < log.GetLastHeader().term ||
+      delta->index <= log.recorded_commit_index() || log.GetTimeline(delta->index).number() == 0) {
+    return;
+  }
+  const LogIndex recorded_index = std::max(log.recorded_commit_index(), log.GetSnapshotIndex());
+  summary.mutable_unbound_delta()->set_index(delta->index);
+  summary.mutable_unbound_delta()->set_committed_version(
+      std::max(GetLogHeader(log, delta->index - 1).epoch_version,
+               GetLogHeader(log, recorded_index).version)
+          .value);
+}
+
 void SummarizeLog(FileSystem& files, const Membership& membership,
                   wire::DirectorySummary& summary) {
   const uint64_t cluster_id = membership.placement.cluster_id();
@@ -77,6 +93,7 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
   result.set_committed_version(GetLogHeader(log, commit_index).version.value);
   *result.mutable_committed_history() = get_history(commit_index);
   SampleEntries(log, result);
+  SummarizeUnboundDelta(log, result);
   result.set_last_version(last.version.value);
   result.set_last_epoch(last.epoch.value);
   result.set_last_epoch_version(last.epoch_version.value);

@@ -38,11 +38,14 @@ bool HasConflictingEntry(const wire::StoredLogSummary& log, const wire::StoredLo
   const wire::History& prefix =
       IsPrefixOfSource(log.history(), source.history()) ? log.history() : log.committed_history();
   if (!IsPrefixOfSource(prefix, source.history())) return false;
+  // Within a shared timeline, Raft replaces only uncommitted entries.
+  const wire::Timeline& timeline = GetLastTimeline(prefix);
+  const LogIndex last_index =
+      (timeline.number() > 0 ? timeline.base_position() : prefix.last_position()).index();
   return std::ranges::any_of(log.entry_samples(), [&](const auto& sample) {
     const auto other = std::ranges::find(source.entry_samples(), sample.index(),
                                          &wire::StoredLogSummary::EntrySample::index);
-    return sample.index() <= prefix.last_position().index() &&
-           other != source.entry_samples().end() &&
+    return sample.index() <= last_index && other != source.entry_samples().end() &&
            other->header_checksum() != sample.header_checksum();
   });
 }

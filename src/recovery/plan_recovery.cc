@@ -152,6 +152,30 @@ void RecordLostNodes(const wire::Placement& previous, const Survivors& survivors
   }
 }
 
+// True if a deposed leader of release 0.2.0 may have appended the last delta of `log` for the
+// updates of its successor. Those are on a majority, so the plan would otherwise continue a log
+// with them.
+bool MayHaveForeignDelta(const wire::StoredLogSummary& log, const Survivors& survivors,
+                         const RecoveryOptions& options, const wire::RecoveryPlan& plan) {
+  const auto has_seen_commit = [&](const wire::DirectorySummary* survivor) {
+    const wire::History& history = survivor->history();
+    return GetLastTimeline(history).id() == GetLastTimeline(log.history()).id() &&
+           history.last_position().term() == log.history().last_position().term() &&
+           history.last_position().index() >= log.unbound_delta().index();
+  };
+  return log.has_unbound_delta() && (options.source_node || HasLostLogMajority(plan)) &&
+         std::ranges::none_of(survivors | std::views::values, has_seen_commit);
+}
+
+// A slot's checkpoint at the delta's version can have the successor's updates too.
+void DistrustLastDelta(const wire::StoredLogSummary& log, wire::RecoveryPlan& plan) {
+  const uint64_t version = log.unbound_delta().committed_version();
+  plan.set_rebuilds_forest(true);
+  plan.set_committed_version(version);
+  plan.mutable_history()->mutable_timelines()->rbegin()->set_base_epoch_version(
+      std::min(version, log.last_epoch_version()));
+}
+
 }  // namespace
 
 wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summaries,
@@ -164,11 +188,12 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   plan.set_generation_id(options.generation_id);
   plan.set_source_node(source.node().id());
   *plan.mutable_history() = CreateHistory(log, survivors, options);
+  RecordLostNodes(log.placement(), survivors, plan);
+  plan.set_committed_version(log.committed_version());
+  if (MayHaveForeignDelta(log, survivors, options, plan)) DistrustLastDelta(log, plan);
   VerifySlotCheckpoints(source, survivors, plan);
   PlanMap(log.placement(), survivors, options, plan);
-  RecordLostNodes(log.placement(), survivors, plan);
   plan.set_kept_version(log.last_version());
-  plan.set_committed_version(log.committed_version());
   plan.set_max_seen_version(FindMaximum(survivors, &wire::DirectorySummary::max_version));
   plan.set_first_version(
       ChooseGapEnd(Version(plan.max_seen_version()), options.unix_time_ms).value);

@@ -68,17 +68,20 @@ TEST_F(OpenRoundTest, ReadIndexTakesTwoRoundTrips) {
   }
 }
 
-TEST_F(OpenRoundTest, DeltaIsSentAtOnce) {
+// The parameter delays the delta. A heartbeat could release it after at most one of the delays.
+class DeltaInOpenRoundTest : public OpenRoundTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(DelayMs, DeltaInOpenRoundTest, testing::Values(0, 2, 4));
+
+TEST_P(DeltaInOpenRoundTest, DeltaIsSentAtOnce) {
+  cluster.world().RunFor(std::chrono::milliseconds(GetParam()));
   int entry_count = 0;
   cluster.network().SetFilter([&](const sim::Envelope& envelope) {
     entry_count += envelope.message.log().raft().append_request().entries_size();
     return sim::Verdict::kDeliver;
   });
-  for (int epoch = 1; epoch <= 3; ++epoch) {
-    cluster.StartCall<Epoch>(&LogClient::CommitDelta, DeltaRecord{Epoch(epoch)});
-    cluster.world().RunFor(2ms);
-    EXPECT_EQ(entry_count, 2 * epoch);
-  }
+  cluster.StartCall<Epoch>(&LogClient::CommitDelta, DeltaRecord{Epoch(1)});
+  cluster.world().RunFor(2ms);
+  EXPECT_EQ(entry_count, 2);
 }
 
 struct RoundStatistics {

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MODEL_DIRECTORY = Path(__file__).resolve().parent
-MODEL_NAMES = ("log", "histories", "offline_recovery", "mixed_logs", "first_election")
+MODEL_NAMES = ("log", "histories", "offline_recovery", "mixed_logs", "first_election", "deltas")
 MAX_SEARCH_DEPTH = 1_000_000
 MAX_MINIMIZED_DEPTH = 400
 

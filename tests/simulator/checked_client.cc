@@ -40,6 +40,21 @@ void CheckedClient::CreateSession(NodeId node, Callback<SessionId> callback) {
       std::move(callback));
 }
 
+void CheckedClient::CallCatalog(NodeId node, const wire::CatalogRequest& request) {
+  cluster_.Call<wire::CatalogReply>(
+      node,
+      [request](Node& target, auto respond) {
+        target.GetApi().CallCatalog(request, std::move(respond));
+      },
+      [this, node, request](const Result<wire::CatalogReply>& reply) {
+        if (!reply) return CheckError({"catalog", node}, reply.error());
+        ++cluster_.counters()["client.catalog.ok"];
+        if (!request.has_close_session()) return;
+        cluster_.Trace("session={} is closed", request.close_session());
+        history_.RecordSessionEnd(SessionId(request.close_session()), cluster_.world().GetTime());
+      });
+}
+
 void CheckedClient::Write(NodeId node, RequestId id, Callback<VersionRange> callback) {
   // A minority may answer a retry from what it knows to be committed.
   const bool is_new = !history_.HasAttempts(id);
@@ -69,6 +84,9 @@ void CheckedClient::Write(NodeId node, RequestId id, Callback<VersionRange> call
           if (acknowledgement_task_) std::exchange(acknowledgement_task_, nullptr)();
         } else {
           CheckError(invocation, result.error());
+          if (result.error().code == wire::SESSION_EXPIRED) {
+            history_.RecordSessionEnd(*history_.GetRequest(id).session, cluster_.world().GetTime());
+          }
           SPANTREE_CHECK(result.error().code != wire::OUTCOME_UNKNOWN ||
                              result.error().message == "connection reset" ||
                              !HasBeenInMinority(invocation),
@@ -97,6 +115,8 @@ void CheckedClient::AnswerQueries(NodeId node, const std::vector<Query>& queries
     if (!result) return CheckReadError(invocation, result.error());
     CheckSuccess(invocation, result->version);
     read_versions_.Record(cluster_.world().GetTime(), result->version);
+    if (invocation.needs_majority)
+      history_.RecordLinearizableRead(invocation.time, result->version);
     const ModelForest& forest = history_.model().GetForest(result->version);
     SPANTREE_CHECK(result->results.size() == queries.size(), "result_count={} query_count={}",
                    result->results.size(), queries.size());

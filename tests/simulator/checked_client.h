@@ -43,6 +43,7 @@ class CheckedClient {
   Version ClampToContinuedVersion(Version version) const;
 
   void CreateSession(NodeId node, Callback<SessionId> callback);
+  void CallCatalog(NodeId node, const wire::CatalogRequest& request);
   // Makes one attempt.
   void Write(NodeId node, RequestId id, Callback<VersionRange> callback);
   void AnswerQueries(NodeId node, const std::vector<Query>& queries,

@@ -15,6 +15,9 @@ class FaultInjector {
   void Start();
   // Makes deltas compete until Stop, in addition to the other faults.
   void PartitionCoordinatorsPeriodically();
+  // Suspends leaders with uncommitted writes until Stop, also in addition
+  // (deposed_leader_fault.cc).
+  void DeposeLeadersPeriodically();
   // Ends all faults at once. From then on a node that terminates is a violation.
   void Stop();
   // After Stop. The first fault is immediate.

@@ -108,9 +108,11 @@ int main(int argc, char** argv) {
                "Add, drain and remove nodes during the faults");
   app.add_flag("--competing-deltas", options.mode.has_competing_deltas,
                "Also partition the coordinators, so that their deltas compete");
+  app.add_flag("--deposed-leaders", options.mode.deposes_leaders,
+               "Also suspend leaders with uncommitted writes, close sessions and list sources");
   app.add_flag("--old-disks", options.mode.returns_old_disks,
                "Return old and empty disks after member changes, also beyond the fault model")
-      ->excludes("--bulk", "--resize", "--competing-deltas");
+      ->excludes("--bulk", "--resize", "--competing-deltas", "--deposed-leaders");
   CLI11_PARSE(app, argc, argv);
 
   spantree::SetMinimumSeverity(options.is_verbose ? spantree::Severity::kInfo

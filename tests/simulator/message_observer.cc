@@ -1,10 +1,25 @@
 #include "simulator/message_observer.h"
 
 #include "graph/check.h"
+#include "io/supported_protocols.h"
 #include "log/packed_updates.h"
+#include "log/version_gap.h"
 #include "raft/members.h"
 
 namespace spantree::sim {
+namespace {
+
+// No request may make linearizable reads wait for an epoch that is not committed.
+void CheckReadIndex(const wire::Message& message) {
+  if (message.stamp().protocol_version() < kProtocolVersion7) return;
+  const wire::LogBounds& bounds = message.log().bounds();
+  SPANTREE_CHECK(bounds.observable_version() <=
+                     std::max(bounds.last_epoch_version(), GetGapEnd(bounds.lost_versions()).value),
+                 "observable_version={} is above last_epoch_version={}",
+                 bounds.observable_version(), bounds.last_epoch_version());
+}
+
+}  // namespace
 
 std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelope) {
   const wire::Message& message = envelope.message;
@@ -15,7 +30,11 @@ std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelo
                  "history_version={} label_version={}", labels.history_version(),
                  labels.committed().version());
   const wire::RaftMessage& raft = message.log().raft();
-  for (const wire::LogEntry& entry : raft.append_request().entries()) ObserveEntry(entry);
+  for (const wire::LogEntry& entry : raft.append_request().entries()) {
+    ObserveEntry(entry);
+    CheckDeltaInputs(raft, entry);
+  }
+  CheckReadIndex(message);
   if (raft.term() == log_members_position_.term &&
       raft.append_request().commit_index() >= log_members_position_.index) {
     committed_log_members_ = log_members_;
@@ -67,6 +86,25 @@ void MessageObserver::ObserveEntry(const wire::LogEntry& entry) {
     log_members_position_ = header.GetPosition();
   }
   for (const uint64_t id : command.evict_sessions().ids()) evicted_sessions_.emplace(id);
+}
+
+// A delta is computed from committed entries, and only their leader can commit those of its term.
+void MessageObserver::CheckDeltaInputs(const wire::RaftMessage& message,
+                                       const wire::LogEntry& entry) {
+  const auto header = DecodeStruct<LogHeader>(entry.header());
+  if (header.term != message.term()) return;
+  LeaderEntries& entries = leader_entries_[{message.boot_nonce(), header.term}];
+  if (header.update_count > 0) entries.updates[header.version] = header.index;
+  if (header.kind != kDeltaEntry) return;
+  entries.deltas[header.epoch] = header.index;
+  LogIndex input_index = entries.deltas[Epoch(header.epoch.value - 1)];
+  const auto next_update = entries.updates.upper_bound(header.epoch_version);
+  if (next_update != entries.updates.begin()) {
+    input_index = std::max(input_index, std::prev(next_update)->second);
+  }
+  SPANTREE_CHECK(input_index <= message.append_request().commit_index(),
+                 "the delta of epoch={} in term={} covers the uncommitted index={}", header.epoch,
+                 header.term, input_index);
 }
 
 void MessageObserver::ObservePlacement(const wire::Placement& placement) {

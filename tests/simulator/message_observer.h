@@ -36,12 +36,20 @@ class MessageObserver {
   }
 
  private:
+  // The indexes of the entries that one leader has appended.
+  struct LeaderEntries {
+    std::map<Version, LogIndex> updates;  // By last version.
+    std::map<Epoch, LogIndex> deltas;
+  };
+
   void ObserveEntry(const wire::LogEntry& entry);
+  void CheckDeltaInputs(const wire::RaftMessage& message, const wire::LogEntry& entry);
   // Returns false if `update` refers to a chunk that no message has carried yet.
   bool AddRecord(const wire::UpdateRecord& update, std::vector<UpdateRecord>& records);
   void ReleaseDeferredRecords(std::vector<UpdateRecord>& records);
 
   ChunkCache chunks_{/*max_bytes=*/256 << 20};
+  std::map<std::pair<uint64_t, Term>, LeaderEntries> leader_entries_;  // By boot nonce and term.
   wire::LogMembers log_members_;
   LogPosition log_members_position_;
   wire::LogMembers committed_log_members_;

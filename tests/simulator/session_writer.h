@@ -21,6 +21,8 @@ class SessionWriter {
   void ReplayRequest();
   // Reuses a recent acknowledged sequence for `updates`, which must be refused.
   void ReuseSequence(std::vector<Update> updates);
+  // Makes one attempt, also with requests in flight. Their retries then learn of the end.
+  void CloseSession();
   bool IsIdle() const { return first_send_times_.empty(); }
 
  private:
@@ -35,6 +37,7 @@ class SessionWriter {
   size_t pipeline_depth_;
   bool is_creating_session_ = false;
   std::optional<SessionId> session_;
+  bool may_be_closed_ = false;
   uint64_t last_sequence_ = 0;
   Duration last_use_time_{};                        // A lower bound.
   Duration creation_time_{};                        // When the request for the session was sent.

@@ -138,6 +138,7 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
     options.bulk_probability = random.DrawElement({0.5, 0.9, 0.97});
     options.replacement_probability = random.DrawElement({0.0, 0.02, 0.3});
   }
+  options.has_catalog_requests = mode.deposes_leaders;
   Workload workload(bed.client(), options);
   FaultInjector injector(bed.client(), bed.monitor());
   Resizer resizer(bed.cluster(), bed.monitor(),
@@ -148,6 +149,7 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
   if (random.DrawBool(0.8)) bed.WaitUntilHealthy();
   injector.Start();
   if (mode.has_competing_deltas) injector.PartitionCoordinatorsPeriodically();
+  if (mode.deposes_leaders) injector.DeposeLeadersPeriodically();
   if (mode.resizes_cluster) resizer.Start();
   // A long run has time to recover from damage, and to be damaged elsewhere.
   const Duration max_duration =

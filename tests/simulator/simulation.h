@@ -10,6 +10,7 @@ struct SimulationMode {
   bool resizes_cluster = false;
   bool returns_old_disks = false;
   bool has_competing_deltas = false;
+  bool deposes_leaders = false;
 };
 
 struct SimulationResult {

@@ -36,6 +36,9 @@ void Workload::Start() {
     RunPeriodically(2 * options_.max_read_delay, &Workload::SendAnalysisQuery);
     RunPeriodically(6 * options_.max_read_delay, &Workload::SendLinkExport);
   }
+  if (options_.has_catalog_requests) {
+    RunPeriodically(10 * options_.max_write_delay, &Workload::SendCatalogRequest);
+  }
   mirror_.Start();
 }
 
@@ -107,6 +110,13 @@ void Workload::SendLinkExport() {
   const NodeId node = cluster_.DrawNode();
   const LinkSelection selection = generator_.DrawLinkSelection();
   client_.ExportLinks(node, selection, DrawMinVersion(), kIgnoreResponse);
+}
+
+void Workload::SendCatalogRequest() {
+  if (random_.DrawBool()) return writers_[random_.DrawBelow(writers_.size())].CloseSession();
+  wire::CatalogRequest request;
+  request.mutable_find_sources();
+  client_.CallCatalog(cluster_.DrawNode(), request);
 }
 
 std::optional<Version> Workload::DrawMinVersion() {

@@ -17,6 +17,7 @@ struct WorkloadOptions {
   Duration max_watch_delay = std::chrono::milliseconds(500);
   double burst_probability = 0.02;
   bool has_analysis_queries = false;  // And link exports.
+  bool has_catalog_requests = false;  // Clients close sessions and list the sources.
   double bulk_probability = 0;
   double replacement_probability = 0;  // Of a put in a bulk request.
 };
@@ -44,6 +45,7 @@ class Workload {
   void SendRead();
   void SendAnalysisQuery();
   void SendLinkExport();
+  void SendCatalogRequest();
   std::optional<Version> DrawMinVersion();
 
   CheckedClient& client_;

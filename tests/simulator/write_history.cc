@@ -87,6 +87,22 @@ void WriteHistory::CheckNothingLost() const {
                    "request={} was acknowledged with version={} and is lost", id,
                    entries_[id].acknowledged->last);
     CheckAcknowledgedVersions(id);
+    CheckReadsAfterSessionEnd(id);
+  }
+}
+
+// The end of a session decides its writes, so a later read shows their outcome.
+void WriteHistory::CheckReadsAfterSessionEnd(RequestId id) const {
+  const Entry& entry = entries_[id];
+  if (!entry.committed || entry.request.bulk_role != BulkRole::kNone) return;
+  const auto end = session_end_times_.find(entry.request.session.value_or(SessionId()));
+  if (end == session_end_times_.end()) return;
+  for (auto read = linearizable_reads_.upper_bound(end->second); read != linearizable_reads_.end();
+       ++read) {
+    SPANTREE_CHECK(read->second >= entry.committed->last,
+                   "request={} applies at version={}, although a read at time_us={} returned "
+                   "version={} after the end of session={}",
+                   id, entry.committed->last, read->first.count(), read->second, end->first);
   }
 }
 

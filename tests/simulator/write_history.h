@@ -29,6 +29,13 @@ class WriteHistory {
   void RecordResponse(RequestId id, const Result<VersionRange>& response);
   void RecordCommit(const UpdateRecord& record);
   void RecordEpoch(Version version) { epoch_versions_.insert(version); }
+  // A client has learned at `time` that `session` has ended.
+  void RecordSessionEnd(SessionId session, Duration time) {
+    session_end_times_.try_emplace(session, time);
+  }
+  void RecordLinearizableRead(Duration start_time, Version version) {
+    linearizable_reads_.emplace(start_time, version);
+  }
   // Call it once the forest has reached the last acknowledged version.
   void CheckNothingLost() const;
 
@@ -46,10 +53,13 @@ class WriteHistory {
 
   void CheckEntry(RequestId id) const;
   void CheckAcknowledgedVersions(RequestId id) const;
+  void CheckReadsAfterSessionEnd(RequestId id) const;
 
   std::deque<Entry> entries_;
   std::map<std::string_view, RequestId> ids_by_encoding_;  // The keys point into `entries_`.
   std::map<SessionId, uint64_t> committed_sequences_;
+  std::map<SessionId, Duration> session_end_times_;
+  std::multimap<Duration, Version> linearizable_reads_;  // By start time.
   std::set<Version> epoch_versions_;
   Model model_;
 };

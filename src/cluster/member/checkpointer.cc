@@ -162,7 +162,8 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
 void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
                             std::optional<ComparisonCause> comparison_cause) {
   if (bounds.truncated_version == bounds.base_version &&
-      (slot_ || !HasUnverifiedDeltas(service_.node_context(), bounds))) {
+      (slot_ || (bounds.truncated_epoch <= bounds.base_epoch &&
+                 !HasUnverifiedDeltas(service_.node_context(), bounds)))) {
     return callback(RecoveryPoint{nullptr, bounds});
   }
 

@@ -17,7 +17,7 @@ ServiceContext::ServiceContext(Runtime& runtime, NodeContext& node_context)
     : node_context_(node_context),
       rpc_(runtime),
       log_(rpc_, node_context.failure_monitor, node_context.map.GetPlacement()->log_members(),
-           GetRelayOptions(node_context, node())),
+           GetRelayOptions(node_context, node()), &node_context.witness),
       placement_(node_context.map.GetPlacement()),
       layout_(*placement_, options(), node()) {}
 

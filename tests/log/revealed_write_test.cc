@@ -1,0 +1,161 @@
+// A reply that reveals a write's outcome waits for that write's epoch, and no read waits for more.
+#include <gtest/gtest.h>
+
+#include "io/supported_protocols.h"
+#include "log/log_cluster.h"
+
+namespace spantree {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+constexpr Duration kSessionTimeout = 12'000ms;
+constexpr uint64_t kJobKey = 7;
+
+wire::CatalogRequest MakeJobStart(SessionId session, const std::string& source_name = "") {
+  wire::CatalogRequest request;
+  request.mutable_start_job()->set_key(source_name.empty() ? kJobKey : 0);
+  request.mutable_start_job()->set_source_name(source_name);
+  request.mutable_start_job()->set_session(session.value);
+  return request;
+}
+
+wire::CatalogRequest MakeClose(SessionId session) {
+  wire::CatalogRequest request;
+  request.set_close_session(session.value);
+  return request;
+}
+
+wire::CatalogRequest MakeSourceQuery() {
+  wire::CatalogRequest request;
+  request.mutable_find_sources();
+  return request;
+}
+
+class RevealedWriteTest : public testing::Test {
+ protected:
+  RevealedWriteTest() {
+    wire::Placement placement;
+    placement.set_revision(1);
+    placement.set_protocol_version(kProtocolVersion7);
+    cluster.GetService(cluster.WaitForLeader()).ProposePlacement(placement, /*base_revision=*/0);
+  }
+
+  Future<wire::CatalogReply> StartCatalogCall(const wire::CatalogRequest& request) {
+    return cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request);
+  }
+  Result<wire::CatalogReply> CallCatalog(const wire::CatalogRequest& request) {
+    return cluster.WaitForResult(StartCatalogCall(request));
+  }
+  // Commits the versions 1 and 2 in `session`, without their epoch.
+  void StorePendingWrite() {
+    cluster.StartWrite(MakeSessionWrite(session, /*sequence=*/1, /*update_count=*/2));
+    cluster.world().RunFor(100ms);
+  }
+  template <class Value>
+  Result<Value> ExpectResultOnlyAfterEpoch(const Future<Value>& future) {
+    cluster.world().RunFor(200ms);
+    EXPECT_FALSE(future->has_value());
+    EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(0));
+    EXPECT_TRUE(cluster.CommitDelta(/*epoch=*/1, /*version=*/2));
+    return cluster.WaitForResult(future);
+  }
+
+  LogCluster cluster{3, {.session_timeout = kSessionTimeout}};
+  const SessionId session = cluster.CreateSession().value();
+  const SessionId other_session = cluster.CreateSession().value();
+};
+
+TEST_F(RevealedWriteTest, CloseAndItsRetryAtTheNextLeaderWait) {
+  StorePendingWrite();
+  EXPECT_EQ(GetErrorCode(CallCatalog(MakeClose(session))), wire::OUTCOME_UNKNOWN);
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeClose(session))));
+}
+
+TEST_F(RevealedWriteTest, RefusalsOfAnExpiredSessionWait) {
+  StorePendingWrite();
+  cluster.world().RunFor(2 * kSessionTimeout);
+  wire::CatalogRequest renewal;
+  renewal.set_renew_session(session.value);
+  EXPECT_EQ(GetErrorCode(CallCatalog(renewal)), wire::OUTCOME_UNKNOWN);
+  EXPECT_EQ(
+      GetErrorCode(ExpectResultOnlyAfterEpoch(cluster.StartWrite(MakeSessionWrite(session, 1, 2)))),
+      wire::SESSION_EXPIRED);
+}
+
+TEST_F(RevealedWriteTest, RetriesKeepTheirSessionOpen) {
+  const Duration end_time = cluster.world().GetTime() + 3 * kSessionTimeout;
+  while (cluster.world().GetTime() < end_time) {
+    ASSERT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(session, 1, 2))), wire::OUTCOME_UNKNOWN);
+  }
+  EXPECT_EQ(ExpectResultOnlyAfterEpoch(cluster.StartWrite(MakeSessionWrite(session, 1, 2))).value(),
+            MakeRange(1, 2));
+}
+
+TEST_F(RevealedWriteTest, RefusedWritesAndRenewalsKeepTheirSessionsOpen) {
+  LogService& leader = cluster.GetService(cluster.WaitForLeader());
+  leader.SetWriteRefusal(Error{wire::DISK_FULL, "full"});
+  wire::CatalogRequest renewal;
+  renewal.set_renew_session(other_session.value);
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    ASSERT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(session, 1, 2))), wire::DISK_FULL);
+    ASSERT_EQ(GetErrorCode(CallCatalog(renewal)), wire::DISK_FULL);
+    cluster.world().RunFor(kSessionTimeout / 2);
+  }
+  leader.SetWriteRefusal(std::nullopt);
+  EXPECT_TRUE(CallCatalog(renewal));
+  renewal.set_renew_session(session.value);
+  EXPECT_TRUE(CallCatalog(renewal));
+}
+
+TEST_F(RevealedWriteTest, JobCountWaits) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
+  StorePendingWrite();
+  const auto reply = ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeJobStart(other_session)));
+  EXPECT_EQ(reply.value().update_count(), 2);
+}
+
+TEST_F(RevealedWriteTest, JobFinishWaits) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
+  StorePendingWrite();
+  wire::CatalogRequest request;
+  request.set_finish_job_of_session(session.value);
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(StartCatalogCall(request)));
+}
+
+TEST_F(RevealedWriteTest, SourceDeletionWaits) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StorePendingWrite();
+  wire::CatalogRequest request;
+  *request.mutable_delete_source() = MakeJobStart(other_session, "feed").start_job();
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(StartCatalogCall(request)));
+}
+
+TEST_F(RevealedWriteTest, OffsetWithoutUpdatesWaitsForEarlierWrites) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StorePendingWrite();
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(
+      cluster.StartWrite({.session = session, .sequence = 2, .source_offset = "a"})));
+}
+
+TEST_F(RevealedWriteTest, WriteOfAnotherSessionDelaysNoReplyAndNoRead) {
+  StorePendingWrite();
+  EXPECT_TRUE(CallCatalog(MakeJobStart(other_session, "feed")));
+  EXPECT_EQ(CallCatalog(MakeSourceQuery()).value().sources_size(), 1);
+  EXPECT_TRUE(CallCatalog(MakeClose(other_session)));
+  EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(0));
+}
+
+TEST_F(RevealedWriteTest, NewLeaderDelaysNoRead) {
+  StorePendingWrite();
+  cluster.GetMachine(cluster.WaitForLeader()).Crash();
+  cluster.WaitForLeader();
+  const LogBounds bounds = cluster.ReadBounds().value();
+  EXPECT_EQ(bounds.last_version, Version(2));
+  EXPECT_EQ(bounds.observable_version, Version(0));
+}
+
+}  // namespace
+}  // namespace spantree
