@@ -62,7 +62,9 @@ fuzz: fuzz-packages build/fuzz/build.ninja
 build-release: build/release/build.ninja
 	ninja -C build/release -j $(JOBS)
 
-build-previous-release: build/previous-release/spantree
+# A shallow clone lacks that commit, and pytest then reports those tests as skipped.
+build-previous-release:
+	if git cat-file -e $(PREVIOUS_RELEASE); then $(MAKE) build/previous-release/spantree; fi
 
 build/previous-release/spantree: | build-packages
 	rm -rf $(@D) && mkdir -p $(@D)/source
