@@ -102,12 +102,13 @@ test-arrow: build
 		python=3.12 pandas=3.0 pyarrow=25 networkx pytest
 	build/arrow/bin/python -m pytest tests/integration/test_python_input.py
 
-# PostgreSQL 18 has stricter rules for publications than Debian's release.
+# PostgreSQL 18 has stricter rules for publications than Debian's release, and treats slots
+# differently in a failover.
 test-postgres-18: test-packages build
 	micromamba create --quiet --yes --prefix $(CURDIR)/build/postgres-18 --channel conda-forge \
 		postgresql=18
 	SPANTREE_POSTGRES_BIN=$(CURDIR)/build/postgres-18/bin \
-		$(PYTHON) -m pytest tests/integration/test_postgres_publication.py
+		$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) tests/integration/test_postgres_*.py
 
 lint: lint-javascript lint-python lint-cxx
 

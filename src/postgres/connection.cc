@@ -15,11 +15,20 @@ namespace {
 
 constexpr int kMinServerVersion = 15'00'00;  // For MERGE.
 
+// While a statement has no response, a new connection checks the server at this interval.
+constexpr auto kProbeInterval = std::chrono::seconds(5);
+// A server that answers neither for this long has failed. wal_receiver_timeout has this default.
+constexpr auto kResponseTimeout = std::chrono::seconds(60);
+
+// The role is often a superuser, so no other role's function, operator or view may run.
 // Overrides defaults of the role or the database that would round costs, hide rows or interrupt a
-// copy. Commits do not wait for a synchronous standby, which could be the connector itself.
+// copy. Only the commits that the service depends on wait for a synchronous standby (outbox.h).
 // A SQL_ASCII database holds arbitrary bytes, whose validation would fail in any column.
 // All joins look up a batch in a primary key, and the statistics lag behind a growing table.
 constexpr const char* kSessionSettings = R"(
+    SET search_path = pg_catalog, pg_temp;
+    SELECT set_config(name, 'view, foreign-table', false) FROM pg_settings
+      WHERE name = 'restrict_nonsystem_relation_kind';
     SET extra_float_digits = 3; SET row_security = off; SET client_min_messages = error;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET array_nulls = on;
@@ -54,9 +63,10 @@ void ValidateConnectionString(const std::string& text) {
       "omitted because it may contain a password");
 }
 
-// Connection, rollback, resources, object in use, operator intervention and system errors.
+// Connection, read-only transaction, rollback, resources, object in use, operator intervention and
+// system errors.
 bool IsTransientState(std::string_view sql_state) {
-  return std::ranges::any_of(std::array{"08", "40", "53", "55", "57", "58"},
+  return std::ranges::any_of(std::array{"08", "25006", "40", "53", "55", "57", "58"},
                              [&](const char* prefix) { return sql_state.starts_with(prefix); });
 }
 
@@ -113,8 +123,8 @@ uint64_t SqlRows::GetInteger(int row, int column) const {
   return ParseInteger(GetText(row, column));
 }
 
-Connection::Connection(const std::string& connection_string, Mode mode)
-    : connection_(nullptr, SPANTREE_LIBPQ(PQfinish)) {
+Connection::Connection(const std::string& connection_string, const Address& address, Mode mode)
+    : connection_string_(connection_string), connection_(nullptr, SPANTREE_LIBPQ(PQfinish)) {
   ValidateConnectionString(connection_string);
   std::vector<const char*> names;
   std::vector<const char*> values;
@@ -126,6 +136,9 @@ Connection::Connection(const std::string& connection_string, Mode mode)
            {"keepalives_interval", "5"},
            {"tcp_user_timeout", "30000"},
            {"dbname", connection_string.c_str()},
+           {"host", address.host.c_str()},
+           {"hostaddr", address.numeric_host.c_str()},
+           {"port", address.port.c_str()},
            {"client_encoding", "UTF8"},
            {"replication", mode == Mode::kReplication ? "database" : "false"},
            {nullptr, nullptr}}) {
@@ -148,36 +161,59 @@ Connection::Connection(const std::string& connection_string, Mode mode)
     throw InputError(fmt::format("the server is PostgreSQL {}, but the connector needs {} or later",
                                  version / 10'000, kMinServerVersion / 10'000));
   }
+  address_ = {SPANTREE_LIBPQ(PQhost)(connection_.get()),
+              SPANTREE_LIBPQ(PQhostaddr)(connection_.get()),
+              SPANTREE_LIBPQ(PQport)(connection_.get())};
+  SPANTREE_LIBPQ(PQsetnonblocking)(connection_.get(), 1);
   Execute(kSessionSettings);
+  ReadServerIdentity();
+}
+
+Connection Connection::OpenSibling(Mode mode) const {
+  Connection sibling(connection_string_, address_, mode);
+  if (sibling.server_ != server_) throw TransientError("PostgreSQL has restarted or failed over");
+  return sibling;
+}
+
+// The name of a log file starts with its timeline, as 8 hexadecimal digits.
+void Connection::ReadServerIdentity() {
+  const SqlRows rows = Execute(R"(
+      SELECT system_identifier,
+        ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+        (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint
+      FROM pg_control_system() WHERE NOT pg_is_in_recovery())");
+  if (rows.GetRowCount() == 0) throw TransientError("PostgreSQL is a standby, and not the primary");
+  server_ = {rows.GetInteger(0, 0), rows.GetInteger(0, 1), rows.GetInteger(0, 2)};
 }
 
 int Connection::GetServerVersion() const {
   return SPANTREE_LIBPQ(PQserverVersion)(connection_.get());
 }
 
-void Connection::CheckIsOpen() {
-  if (SPANTREE_LIBPQ(PQconsumeInput)(connection_.get()) == 0) ThrowConnectionError();
+void Connection::DisableTextConversion() {
+  Execute("SELECT set_config('client_encoding', current_setting('server_encoding'), false)");
 }
 
 SqlRows Connection::Execute(const std::string& sql, std::initializer_list<std::string> parameters) {
   std::vector<const char*> values;
   for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
-  if (values.empty()) return CheckResult(SPANTREE_LIBPQ(PQexec)(connection_.get(), sql.c_str()));
-  return CheckResult(SPANTREE_LIBPQ(PQexecParams)(connection_.get(), sql.c_str(), values.size(),
-                                                  nullptr, values.data(), nullptr, nullptr, 0));
+  if (values.empty())
+    return AwaitResult(SPANTREE_LIBPQ(PQsendQuery)(connection_.get(), sql.c_str()));
+  return AwaitResult(SPANTREE_LIBPQ(PQsendQueryParams)(
+      connection_.get(), sql.c_str(), values.size(), nullptr, values.data(), nullptr, nullptr, 0));
 }
 
 void Connection::ExecuteWithBytes(const std::string& sql, std::string_view bytes) {
   const char* const value = bytes.data();
   const int length = bytes.size();
   constexpr int kBinaryFormat = 1;
-  CheckResult(SPANTREE_LIBPQ(PQexecParams)(connection_.get(), sql.c_str(), 1, nullptr, &value,
-                                           &length, &kBinaryFormat, 0));
+  AwaitResult(SPANTREE_LIBPQ(PQsendQueryParams)(connection_.get(), sql.c_str(), 1, nullptr, &value,
+                                                &length, &kBinaryFormat, 0));
 }
 
 SqlRows Connection::QueryBytes(const std::string& sql) {
-  return CheckResult(SPANTREE_LIBPQ(PQexecParams)(connection_.get(), sql.c_str(), 0, nullptr,
-                                                  nullptr, nullptr, nullptr, 1));
+  return AwaitResult(SPANTREE_LIBPQ(PQsendQueryParams)(connection_.get(), sql.c_str(), 0, nullptr,
+                                                       nullptr, nullptr, nullptr, 1));
 }
 
 void Connection::ReceiveCopyData(std::chrono::milliseconds timeout,
@@ -189,28 +225,80 @@ void Connection::ReceiveCopyData(std::chrono::milliseconds timeout,
     return consume({bytes, static_cast<size_t>(length)});
   }
   if (length == -1) {
-    CheckResult(SPANTREE_LIBPQ(PQgetResult)(connection_.get()));
+    AwaitResult(1);
     throw TransientError("PostgreSQL has ended the replication stream");
   }
   if (length < 0) ThrowConnectionError();
   pollfd request{.fd = SPANTREE_LIBPQ(PQsocket)(connection_.get()), .events = POLLIN};
   poll(&request, 1, timeout.count());
-  CheckIsOpen();
+  ConsumeInput();
 }
 
-void Connection::SendCopyData(std::string_view bytes) {
-  if (SPANTREE_LIBPQ(PQputCopyData)(connection_.get(), bytes.data(), bytes.size()) != 1 ||
-      SPANTREE_LIBPQ(PQflush)(connection_.get()) != 0) {
-    ThrowConnectionError();
+void Connection::SendCopyData(std::span<const std::string> messages) {
+  for (const std::string& bytes : messages) {
+    if (SPANTREE_LIBPQ(PQputCopyData)(connection_.get(), bytes.data(), bytes.size()) != 1) {
+      ThrowConnectionError();
+    }
+  }
+  FlushOutput();
+}
+
+SqlRows Connection::AwaitResult(int send_status) {
+  if (send_status == 0) ThrowConnectionError();
+  FlushOutput();
+  SqlRows rows(nullptr);
+  while (SPANTREE_LIBPQ(PQresultStatus)(rows.result()) != PGRES_COPY_BOTH) {
+    while (SPANTREE_LIBPQ(PQisBusy)(connection_.get()) != 0) AwaitSocket(POLLIN);
+    PGresult* const result = SPANTREE_LIBPQ(PQgetResult)(connection_.get());
+    if (result == nullptr) break;
+    rows = SqlRows(result);
+  }
+  CheckResult(rows.result());
+  return rows;
+}
+
+void Connection::FlushOutput() {
+  while (const int status = SPANTREE_LIBPQ(PQflush)(connection_.get())) {
+    if (status < 0) ThrowConnectionError();
+    AwaitSocket(POLLIN | POLLOUT);
   }
 }
 
-SqlRows Connection::CheckResult(PGresult* result) {
-  SqlRows rows(result);
+// TCP keepalives do not reveal a server that has stopped while its kernel still runs.
+void Connection::AwaitSocket(short events) {
+  pollfd request{.fd = SPANTREE_LIBPQ(PQsocket)(connection_.get()), .events = events};
+  if (request.fd < 0) ThrowConnectionError();
+  auto deadline = std::chrono::steady_clock::now() + kResponseTimeout;
+  while (poll(&request, 1, std::chrono::milliseconds(kProbeInterval).count()) == 0) {
+    // A connection that has no identity yet may itself be a probe.
+    if (server_.timeline != 0 && ProbeServer()) {
+      deadline = std::chrono::steady_clock::now() + kResponseTimeout;
+    } else if (std::chrono::steady_clock::now() >= deadline) {
+      throw TransientError(
+          fmt::format("PostgreSQL has not responded for {} s", kResponseTimeout.count()));
+    }
+  }
+  ConsumeInput();
+}
+
+bool Connection::ProbeServer() const {
+  try {
+    if (Connection(connection_string_).server_ == server_) return true;
+  } catch (const LoginError&) {
+    return true;  // For example, max_connections is reached.
+  } catch (const TransientError&) {
+    return false;
+  }
+  throw TransientError("PostgreSQL does not respond, and another server has become the primary");
+}
+
+void Connection::ConsumeInput() {
+  if (SPANTREE_LIBPQ(PQconsumeInput)(connection_.get()) == 0) ThrowConnectionError();
+}
+
+void Connection::CheckResult(const PGresult* result) {
   const ExecStatusType status = SPANTREE_LIBPQ(PQresultStatus)(result);
-  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK || status == PGRES_COPY_BOTH) {
-    return rows;
-  }
+  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK || status == PGRES_COPY_BOTH) return;
   const auto get_field = SPANTREE_LIBPQ(PQresultErrorField);
   const char* const sql_state = get_field(result, PG_DIAG_SQLSTATE);
   if (sql_state == nullptr) ThrowConnectionError();

@@ -1,10 +1,11 @@
-// A blocking libpq connection. One thread at a time may use it.
+// A blocking libpq connection to a primary server. One thread at a time may use it.
 #pragma once
 
 #include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -25,6 +26,34 @@ class LoginError : public TransientError {
   using TransientError::TransientError;
 };
 
+// The stream cannot reproduce the table. The message says why.
+class CopyRequiredError : public TransientError {
+ public:
+  using TransientError::TransientError;
+};
+
+// One run of one server. LSNs are comparable only within one `system_id` and `timeline`.
+struct ServerIdentity {
+  uint64_t system_id = 0;      // Standbys and physical clones have the same.
+  uint64_t timeline = 0;       // A promotion increases it. 0 if it is unknown.
+  uint64_t start_time_us = 0;  // Distinguishes a server from its clones.
+
+  friend bool operator==(const ServerIdentity&, const ServerIdentity&) = default;
+};
+
+// By default a join looks up a batch in an index. These statements switch the open transaction to
+// plans that read whole tables, and back.
+inline constexpr const char* kEnableHashJoins =
+    "SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; "
+    "SET LOCAL enable_nestloop = off; SET LOCAL work_mem = '64MB'";
+inline constexpr const char* kDisableHashJoins =
+    "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_nestloop = "
+    "on";
+
+// A condition in SQL.
+inline constexpr std::string_view kHasSynchronousStandbys =
+    "current_setting('synchronous_standby_names') <> ''";
+
 std::string QuoteIdentifier(std::string_view name);
 
 // Builds the text of an array parameter.
@@ -44,6 +73,7 @@ class SqlRows {
  public:
   explicit SqlRows(PGresult* result);
 
+  const PGresult* result() const { return result_.get(); }
   int GetRowCount() const;
   uint64_t GetAffectedRowCount() const;
   bool IsNull(int row, int column) const;
@@ -57,16 +87,24 @@ class SqlRows {
 };
 
 // Methods throw TransientError, or std::runtime_error if the server refuses a statement itself.
+// A statement may run for any time, as long as new connections still reach the same server.
+// Unqualified names in a statement refer to pg_catalog only.
 class Connection {
  public:
   enum class Mode : uint8_t { kSql, kReplication };
 
-  explicit Connection(const std::string& connection_string, Mode mode = Mode::kSql);
+  explicit Connection(const std::string& connection_string)
+      : Connection(connection_string, {}, Mode::kSql) {}
 
+  // Connects to the same run of the same server. Any thread may call it.
+  Connection OpenSibling(Mode mode = Mode::kSql) const;
+
+  const ServerIdentity& server() const { return server_; }
   // As PG_VERSION_NUM.
   int GetServerVersion() const;
-  // Buffers the input that has arrived, and throws TransientError at its end. Does not block.
-  void CheckIsOpen();
+  // Text in later results has the database's encoding instead of UTF-8. That conversion fails for
+  // some bytes, also in a column that the connector does not use.
+  void DisableTextConversion();
   // No other method may be called afterwards.
   void Close() { connection_.reset(); }
 
@@ -81,12 +119,33 @@ class Connection {
   // to `timeout` for input.
   void ReceiveCopyData(std::chrono::milliseconds timeout,
                        const std::function<void(std::string_view)>& consume);
-  void SendCopyData(std::string_view bytes);
+  // Sends the messages together.
+  void SendCopyData(std::span<const std::string> messages);
 
  private:
-  SqlRows CheckResult(PGresult* result);
+  // An empty field is taken from the connection string.
+  struct Address {
+    std::string host;
+    std::string numeric_host;
+    std::string port;
+  };
+
+  Connection(const std::string& connection_string, const Address& address, Mode mode);
+
+  void ReadServerIdentity();
+  // `send_status` is the result of a PQsend function. Returns the last statement's rows.
+  SqlRows AwaitResult(int send_status);
+  void FlushOutput();
+  void AwaitSocket(short events);
+  // Returns false if no server answers. Throws TransientError if another one is the primary.
+  bool ProbeServer() const;
+  void ConsumeInput();
+  void CheckResult(const PGresult* result);
   [[noreturn]] void ThrowConnectionError();
 
+  std::string connection_string_;
+  Address address_;
+  ServerIdentity server_;
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
 };
 

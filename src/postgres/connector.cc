@@ -21,10 +21,11 @@ void WaitBeforeRetry(const TransientError& error) {
   std::_Exit(EXIT_FAILURE);
 }
 
-[[noreturn]] void RunTreeMirror(const SyncOptions& options, const std::string& owner) {
+[[noreturn]] void RunTreeMirror(const SyncOptions& options, const SyncOwner& owner,
+                                const SharedMirrorTarget& target) {
   for (;;) {
     try {
-      MirrorTree(options, owner);
+      MirrorTree(options, owner, target);
     } catch (const TransientError& error) {
       WaitBeforeRetry(error);
     } catch (const std::exception& error) {
@@ -37,20 +38,25 @@ void WaitBeforeRetry(const TransientError& error) {
 
 void RunConnector(SyncOptions options) {
   const auto start_deadline = std::chrono::steady_clock::now() + options.client.retry_timeout;
-  std::string owner;
+  ConnectorProgress progress;
   for (bool needs_mirror = !options.tree_table.empty();;) {
     try {
       if (needs_mirror) {
         Connection connection(options.database);
         const TreeTable validated_table(connection, options);
       }
-      TableFollower follower(options, owner);
-      if (std::exchange(needs_mirror, false)) std::thread(RunTreeMirror, options, owner).detach();
+      TableFollower follower(options, progress);
+      if (std::exchange(needs_mirror, false)) {
+        std::thread(RunTreeMirror, options, *progress.owner, std::cref(progress.mirror_target))
+            .detach();
+      }
       follower.Run();
+    } catch (const CopyRequiredError& error) {
+      progress.copy_reason = error.what();
     } catch (const TransientError& error) {
       // Until both sides have answered once, the flags may be wrong.
-      if (owner.empty() && (dynamic_cast<const LoginError*>(&error) != nullptr ||
-                            std::chrono::steady_clock::now() >= start_deadline)) {
+      if (!progress.owner && (dynamic_cast<const LoginError*>(&error) != nullptr ||
+                              std::chrono::steady_clock::now() >= start_deadline)) {
         ExitWithError(error);
       }
       WaitBeforeRetry(error);

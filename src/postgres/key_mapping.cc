@@ -3,25 +3,73 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
+#include <boost/algorithm/hex.hpp>
+
+#include "format/fields.h"
+#include "graph/check.h"
+#include "postgres/service_client.h"
 
 namespace spantree::postgres {
 namespace {
 
-// The top three bits. Ids are positive bigints, and differ from small ids and those of site names.
-// This tag, the hash function and its seeds are part of the stored format.
-constexpr uint64_t kMappedIdTag = uint64_t{0b011} << 61;
+// Ids are positive bigints, and differ from small ids and those of site names. These ranges, the
+// hash function and its seeds are part of the stored format.
+constexpr IdRange kMappedIdRange = {int64_t{0b011} << 61, INT64_MAX};
+// Of one source's link ids. 400 million keys then have about 2,300 collisions.
+constexpr int kSourceIdBitCount = 45;
 // 136 MiB.
 constexpr size_t kMaxCachedKeyCount = 6'500'000;
 
+uint64_t HashSourceName(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
+
+// The size of `range` is a power of two.
+uint64_t HashIntoRange(std::string_view key, uint64_t seed, const IdRange& range) {
+  const uint64_t hash = XXH3_64bits_withSeed(key.data(), key.size(), seed);
+  return range.min + (hash >> std::countl_zero<uint64_t>(range.max - range.min));
+}
+
 }  // namespace
 
+bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
+                       const SourceTable& table) {
+  ServiceClient service(options.client);
+  if (service.ReadVersion() == Version(0)) return false;
+  // Text of other characters may have no equivalent in UTF-8, which the copy reports.
+  const SqlRows keys = connection.Execute(
+      fmt::format("SELECT key FROM (SELECT {}::text COLLATE \"C\" FROM {} LIMIT {}) AS sample(key) "
+                  "WHERE getdatabaseencoding() = 'UTF8' OR key ~ '^[ -~]*$'",
+                  QuoteIdentifier(table.format.columns[kLinkKey]), table.name, kMaxLinksPerQuery));
+  LinksQuery query;
+  for (int row = 0; row < keys.GetRowCount(); ++row) {
+    query.link_ids.emplace_back(
+        HashIntoRange(keys.GetText(row, 0), HashSourceName(options.source), kMappedIdRange));
+  }
+  if (query.link_ids.empty()) return false;
+  const auto answer = service.Await<boost::json::value>(
+      [&](const auto& callback) { service.client.AnswerAnalysis(query, callback); });
+  return std::ranges::any_of(answer.at("results").as_array(),
+                             [](const auto& result) { return !result.at("link").is_null(); });
+}
+
+IdRange GetMappedLinkIdRange(std::string_view name) {
+  constexpr int64_t kMask = (int64_t{1} << kSourceIdBitCount) - 1;
+  const int64_t id = kMappedIdRange.min | static_cast<int64_t>(HashSourceName(name) >> 3);
+  return {id & ~kMask, id | kMask};
+}
+
 // Several sources share their sites, but not their links.
-KeyMapping::KeyMapping(const SyncOptions& options, Subject subject)
-    : connection_(options.database),
+KeyMapping::KeyMapping(const Connection& sibling, const SyncOptions& options,
+                       const SyncState& state, Subject subject)
+    : connection_(sibling.OpenSibling()),
       subject_(subject),
       table_(options.GetObjectName() + (subject == Subject::kLinks ? ".link_keys" : ".site_keys")),
-      seed_(subject == Subject::kLinks ? XXH3_64bits(options.source.data(), options.source.size())
-                                       : 0) {
+      seed_(subject == Subject::kLinks ? HashSourceName(options.source) : 0),
+      id_range_(subject == Subject::kLinks && state.HasOwnLinkIdRange()
+                    ? GetMappedLinkIdRange(options.source)
+                    : kMappedIdRange) {
+  needs_conversion_ =
+      connection_.Execute("SELECT getdatabaseencoding() <> pg_client_encoding()").GetBool(0, 0);
   // The outbox commits later, which flushes the log before any id reaches the service.
   connection_.Execute("SET synchronous_commit = off");
   const SqlRows rows =
@@ -33,10 +81,10 @@ KeyMapping::KeyMapping(const SyncOptions& options, Subject subject)
 
 void KeyMapping::AssignIds(ChangeBatch& batch) {
   std::vector<RowKey*> keys;
-  std::vector<std::string_view> new_keys;
+  std::vector<const RowKey*> new_keys;
   const auto add_key = [&](RowKey& key, bool may_be_new) {
     keys.push_back(&key);
-    if (may_be_new) new_keys.push_back(key.text);
+    if (may_be_new) new_keys.push_back(&key);
   };
   for (RowChange& change : batch.changes) {
     if (subject_ == Subject::kLinks) {
@@ -48,10 +96,45 @@ void KeyMapping::AssignIds(ChangeBatch& batch) {
       if (site.key) add_key(*site.key, AddToCache(site.key->text));
     }
   }
-  RecordKeys(std::move(new_keys));
+  if (needs_conversion_) ConvertToUtf8(keys);
+  std::vector<std::string_view> new_texts;
+  new_texts.reserve(new_keys.size());
+  for (const RowKey* const key : new_keys) new_texts.push_back(key->text);
+  RecordKeys(std::move(new_texts));
   for (RowKey* const key : keys) {
     const auto entry = rehashed_ids_.find(key->text);
     key->id = entry == rehashed_ids_.end() ? HashKey(key->text, 0) : entry->second;
+  }
+}
+
+// Every encoding of a database extends ASCII.
+void KeyMapping::ConvertToUtf8(std::span<RowKey* const> keys) {
+  std::vector<RowKey*> converted_keys;
+  SqlArray texts;
+  for (RowKey* const key : keys) {
+    if (std::ranges::all_of(key->text, [](unsigned char byte) { return byte < 0x80; })) continue;
+    converted_keys.push_back(key);
+    texts.AddText(boost::algorithm::hex(key->text));
+  }
+  if (texts.IsEmpty()) return;
+  try {
+    const SqlRows rows = connection_.Execute(
+        "SELECT convert_from(decode(unnest($1::text[]), 'hex'), getdatabaseencoding())",
+        {texts.Finish()});
+    for (int row = 0; row < rows.GetRowCount(); ++row) {
+      converted_keys[row]->text = rows.GetText(row, 0);
+    }
+  } catch (const TransientError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    if (converted_keys.size() > 1) {
+      for (RowKey* const key : converted_keys) ConvertToUtf8({&key, 1});
+    }
+    throw InputError(fmt::format(
+        "the {} key {} has no equivalent in UTF-8 ({}). Nothing of its transaction is stored; "
+        "correct its rows, then run this command once with --recopy",
+        subject_ == Subject::kLinks ? "link" : "site", QuoteValue(converted_keys[0]->text),
+        error.what()));
   }
 }
 
@@ -89,7 +172,7 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
 }
 
 uint64_t KeyMapping::HashKey(std::string_view key, uint64_t rehash_count) const {
-  return kMappedIdTag | XXH3_64bits_withSeed(key.data(), key.size(), seed_ + rehash_count) >> 3;
+  return HashIntoRange(key, seed_ + rehash_count, id_range_);
 }
 
 bool KeyMapping::AddToCache(std::string_view key) {

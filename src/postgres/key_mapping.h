@@ -7,20 +7,33 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "postgres/connection.h"
-#include "postgres/row_change.h"
+#include "postgres/source_table.h"
+#include "postgres/sync_state.h"
 
 namespace spantree::postgres {
+
+// The ids that the link keys of the source `name` get in a schema of format 2. The ranges of two
+// sources are equal or disjoint. In format 1, all sources have one range, so their ids can collide.
+IdRange GetMappedLinkIdRange(std::string_view name);
+
+// Whether the service has links with the ids that a sample of the table's keys has in format 1.
+// They remain from a removed connector, and would get a second id in format 2.
+bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
+                       const SourceTable& table);
 
 class KeyMapping {
  public:
   enum class Subject : uint8_t { kLinks, kSites };
 
-  KeyMapping(const SyncOptions& options, Subject subject);
+  KeyMapping(const Connection& sibling, const SyncOptions& options, const SyncState& state,
+             Subject subject);
 
-  // Records the new keys of the subject, and sets the ids of all.
+  // Records the new keys of the subject, and sets the ids of all. The keys have the database's
+  // encoding, and an id is the hash of the UTF-8 text.
   void AssignIds(ChangeBatch& batch);
 
  private:
+  void ConvertToUtf8(std::span<RowKey* const> keys);
   void RecordKeys(std::vector<std::string_view> keys);
   uint64_t HashKey(std::string_view key, uint64_t rehash_count) const;
   // Returns false if the key was in the cache.
@@ -30,6 +43,8 @@ class KeyMapping {
   Subject subject_;
   std::string table_;
   uint64_t seed_;
+  IdRange id_range_;
+  bool needs_conversion_ = false;
   boost::unordered_flat_map<std::string, uint64_t> rehashed_ids_;
   // The 128-bit hashes of site keys that are already recorded.
   boost::unordered_flat_set<std::pair<uint64_t, uint64_t>> cache_;

@@ -10,8 +10,29 @@ namespace {
 
 // Bounds the memory of a duplicate row, whose key only appears in an error message.
 constexpr size_t kMaxReportedKeyBytes = 128;
+constexpr std::string_view kDuplicateKey = "another row has the same key";
+
+// `row_site_ids` has the sites that `change` omits.
+Update MakeUpdate(const RowChange& change,
+                  const std::array<std::optional<uint64_t>, 2>& row_site_ids) {
+  const LinkId id(change.new_key->id);
+  if (!change.cost) return Update::MakeDelete(id);
+  const auto get_site = [&](int side) {
+    if (const std::optional<RowKey>& key = change.sites[side].key) return SiteId(key->id);
+    if (row_site_ids[side]) return SiteId(*row_site_ids[side]);
+    throw CopyRequiredError("an update omits the site of a row that had no valid key before");
+  };
+  return Update::MakePut({id, get_site(0), get_site(1), *change.cost});
+}
 
 }  // namespace
+
+IdRange ReadRegisteredIdRange(Connection& connection, const std::string& schema) {
+  const SqlRows rows =
+      connection.Execute(fmt::format("SELECT min(id), max(id) FROM {}.links", schema));
+  if (rows.IsNull(0, 0)) return {};
+  return {static_cast<int64_t>(rows.GetInteger(0, 0)), static_cast<int64_t>(rows.GetInteger(0, 1))};
+}
 
 void LinkRegistry::ApplyChanges(std::span<const RowChange> changes) {
   for (auto next = changes.begin(); next != changes.end();) {
@@ -25,7 +46,11 @@ void LinkRegistry::ApplyChanges(std::span<const RowChange> changes) {
 }
 
 void LinkRegistry::TruncateRelations(std::span<const RelationId> relations) {
-  DeleteLinks(fmt::format("relation IN ({})", fmt::join(relations, ",")));
+  DeleteLinks(fmt::format("SELECT id FROM {} WHERE relation IN ({})", registry_table_,
+                          fmt::join(relations, ",")));
+  std::erase_if(keyless_rows_, [&](const auto& entry) {
+    return std::ranges::count(relations, entry.second.relation) > 0;
+  });
   SqlArray ids;
   for (const NewRow& duplicate : std::views::values(duplicate_rows_)) ids.AddId(duplicate.key.id);
   LoadRows(std::move(ids));
@@ -36,22 +61,66 @@ void LinkRegistry::TruncateRelations(std::span<const RelationId> relations) {
   StoreRows();
 }
 
-void LinkRegistry::RejectDuplicateKeys() const {
-  if (duplicate_rows_.empty()) return;
-  RejectRow(table_.format, duplicate_rows_.begin()->second.key, "another row has the same key");
+void LinkRegistry::EndTransaction() {
+  RejectDuplicateKeys();
+  keyless_rows_.clear();
 }
 
+void LinkRegistry::RejectDuplicateKeys() const {
+  if (duplicate_rows_.empty()) return;
+  RejectRow(table_.format, duplicate_rows_.begin()->second.key, kDuplicateKey);
+}
+
+void LinkRegistry::RecordRows(std::span<const RowChange> rows) {
+  for (const RowChange& row : rows) {
+    if (row.new_key) rows_[row.new_key->id] = MakeRow(row, {});
+  }
+  StoreRows();
+}
+
+void LinkRegistry::BeginCopy() { ClearTable(connection_, schema_ + ".copied_ids"); }
+
+void LinkRegistry::CopyRows(std::span<const RowChange> rows) {
+  RecordRows(rows);
+  SqlArray ids;
+  for (const RowChange& row : rows) {
+    if (!row.new_key) continue;
+    ids.AddId(row.new_key->id);
+    outbox_.AddUpdate(MakeUpdate(row, {}));
+  }
+  if (ids.IsEmpty()) return;
+  connection_.Execute(fmt::format("INSERT INTO {}.copied_ids VALUES ($1)", schema_),
+                      {ids.Finish()});
+}
+
+// Links that were deleted earlier are deleted again, since the service may have lost that update.
 void LinkRegistry::FinishCopy() {
-  RejectDuplicateKeys();
-  DeleteLinks(fmt::format("copy_number <> {}", copy_number_));
+  connection_.Execute(kEnableHashJoins);
+  if (!table_.has_unique_key) RejectDuplicateCopiedKeys();
+  DeleteLinks(fmt::format(R"(
+      SELECT id FROM {0}.links WHERE NOT EXISTS (
+        SELECT FROM (SELECT unnest(ids) FROM {0}.copied_ids) AS copied(id)
+        WHERE copied.id = links.id))",
+                          schema_));
+  connection_.Execute(fmt::format("DELETE FROM {}.copied_ids", schema_));
+}
+
+void LinkRegistry::RejectDuplicateCopiedKeys() {
+  const SqlRows rows = connection_.Execute(fmt::format(R"(
+      SELECT id, (SELECT key FROM {0}.link_keys WHERE link_keys.id = duplicate.id) FROM (
+        SELECT id FROM (SELECT unnest(ids) FROM {0}.copied_ids) AS copied(id)
+        GROUP BY id HAVING count(*) > 1 LIMIT 1) AS duplicate)",
+                                                       schema_));
+  if (rows.GetRowCount() == 0) return;
+  RejectRow(table_.format, {rows.GetInteger(0, 0), std::string(rows.GetText(0, 1))}, kDuplicateKey);
 }
 
 void LinkRegistry::ApplyRowChanges(std::span<const RowChange> changes) {
   SqlArray ids;
   for (const RowChange& change : changes) {
-    if (!change.new_key) continue;
     const bool omits_site = std::ranges::any_of(change.sites, &RowChange::Site::is_unchanged);
     if (omits_site && change.old_key) ids.AddId(change.old_key->id);
+    if (!change.new_key) continue;
     const uint64_t id = change.new_key->id;
     if (change.keeps_key ? omits_site || HasDuplicateRow(id) : !table_.has_unique_key)
       ids.AddId(id);
@@ -65,8 +134,8 @@ void LinkRegistry::LoadRows(SqlArray ids) {
   if (ids.IsEmpty()) return;
   const SqlRows rows =
       connection_.Execute(fmt::format("SELECT site_a, site_b, id, relation FROM {} "
-                                      "WHERE id = ANY ($1::bigint[]) AND copy_number = {}",
-                                      registry_table_, copy_number_),
+                                      "WHERE id = ANY ($1::bigint[])",
+                                      registry_table_),
                           {ids.Finish()});
   for (int index = 0; index < rows.GetRowCount(); ++index) {
     Row& row = rows_[rows.GetInteger(index, 2)];
@@ -82,41 +151,44 @@ void LinkRegistry::ApplyRowChange(const RowChange& change) {
   const uint64_t layout = change.identity_layout;
   if (std::exchange(identity_layouts_[change.relation], layout) != layout) {
     for (const NewRow& duplicate : std::views::values(duplicate_rows_)) {
-      if (duplicate.row.relation == change.relation) RejectDuplicateKeys();
+      if (duplicate.row.relation != change.relation) continue;
+      throw CopyRequiredError("the replica identity has changed while two rows had one key");
     }
   }
   Row old_row;
   if (change.old_key) old_row = RemoveRow(change.old_key->id, change.old_identity);
+  if (change.is_old_key_invalid) {
+    if (const auto entry = keyless_rows_.extract(change.old_identity)) old_row = entry.mapped();
+  }
+  const bool has_toastable_site = IsToastable(table_.format.key_types[kSiteAKey]) ||
+                                  IsToastable(table_.format.key_types[kSiteBKey]);
+  if (change.is_new_key_invalid && has_toastable_site &&
+      keyless_rows_.size() < kMaxUnresolvedRowCount) {
+    keyless_rows_.emplace(change.new_identity, MakeRow(change, old_row));
+  }
   if (!change.new_key) return;
   const RowKey& key = *change.new_key;
-  const RowFormat& format = table_.format;
   const bool is_insertion = !change.keeps_key || HasDuplicateRow(key.id);
   if (change.keeps_key && rows_.contains(key.id)) {
     old_row = is_insertion ? RemoveRow(key.id, change.old_identity) : rows_[key.id];
   }
 
-  Row row{change.relation};
-  bool is_row_modified = false;
-  std::array<SiteId, 2> sites;
-  for (const int side : {0, 1}) {
-    const RowChange::Site& site = change.sites[side];
-    std::optional<uint64_t> id = site.is_unchanged ? old_row.site_ids[side] : std::nullopt;
-    if (site.key) id = site.key->id;
-    if (!id && change.cost) {
-      RejectRow(format, key, format.columns[kSiteAKey + side] + " has no valid earlier value");
-    }
-    sites[side] = SiteId(id.value_or(0));
-    if (IsToastable(format.key_types[kSiteAKey + side])) {
-      row.site_ids[side] = id;
-      is_row_modified = true;
-    }
-  }
-  const LinkId id(key.id);
-  const Update update = change.cost ? Update::MakePut({id, sites[0], sites[1], *change.cost})
-                                    : Update::MakeDelete(id);
+  const Row row = MakeRow(change, old_row);
+  const Update update = MakeUpdate(change, row.site_ids);
   if (is_insertion) return InsertRow({key, row, update}, change.new_identity);
-  if (is_row_modified) rows_[key.id] = row;
+  if (has_toastable_site) rows_[key.id] = row;
   outbox_.AddUpdate(update);
+}
+
+LinkRegistry::Row LinkRegistry::MakeRow(const RowChange& change, const Row& old_row) const {
+  Row row{change.relation};
+  for (const int side : {0, 1}) {
+    if (!IsToastable(table_.format.key_types[kSiteAKey + side])) continue;
+    const RowChange::Site& site = change.sites[side];
+    if (site.is_unchanged) row.site_ids[side] = old_row.site_ids[side];
+    if (site.key) row.site_ids[side] = site.key->id;
+  }
+  return row;
 }
 
 void LinkRegistry::InsertRow(NewRow new_row, uint64_t identity) {
@@ -165,26 +237,31 @@ void LinkRegistry::StoreRows() {
                     unnest($4::bigint[])) AS batch(id, relation, copy_number, site_a, site_b)
       ON stored.id = batch.id
       WHEN NOT MATCHED THEN INSERT VALUES (id, relation, copy_number, site_a, site_b)
-      WHEN MATCHED AND ROW(stored.*) IS DISTINCT FROM ROW(batch.*) THEN UPDATE
+      WHEN MATCHED AND (stored.relation, stored.site_a, stored.site_b)
+        IS DISTINCT FROM (batch.relation, batch.site_a, batch.site_b) THEN UPDATE
         SET relation = batch.relation, copy_number = batch.copy_number,
             site_a = batch.site_a, site_b = batch.site_b)",
                   registry_table_, copy_number_),
       {columns[0].Finish(), columns[1].Finish(), columns[2].Finish(), columns[3].Finish()});
 }
 
-void LinkRegistry::DeleteLinks(std::string_view condition) {
-  connection_.Execute(fmt::format("DECLARE deleted NO SCROLL CURSOR FOR SELECT id FROM {} WHERE {}",
-                                  registry_table_, condition));
+void LinkRegistry::DeleteLinks(std::string_view query) {
+  connection_.Execute(
+      fmt::format("DECLARE deleted NO SCROLL CURSOR FOR {}; {}", query, kDisableHashJoins));
   for (;;) {
     const SqlRows rows = connection_.Execute("FETCH 50000 FROM deleted");
     if (rows.GetRowCount() == 0) break;
+    SqlArray ids;
     for (int row = 0; row < rows.GetRowCount(); ++row) {
+      ids.AddId(rows.GetInteger(row, 0));
       outbox_.AddUpdate(Update::MakeDelete(LinkId(rows.GetInteger(row, 0))));
     }
+    connection_.Execute(
+        fmt::format("UPDATE {} SET relation = 0 WHERE id = ANY ($1::bigint[]) AND relation <> 0",
+                    registry_table_),
+        {ids.Finish()});
   }
-  connection_.Execute(
-      fmt::format("CLOSE deleted; UPDATE {} SET relation = 0 WHERE relation <> 0 AND {}",
-                  registry_table_, condition));
+  connection_.Execute("CLOSE deleted");
 }
 
 }  // namespace spantree::postgres

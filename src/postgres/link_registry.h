@@ -2,7 +2,8 @@
 // which links a TRUNCATE removes, and the sites that an update leaves out. Deleted links stay in
 // it with relation 0, so that a new copy can remove them from a service that has lost writes.
 //
-// All statements join the connection's transaction, which Outbox commits.
+// The statements of the stream join the connection's transaction, which Outbox commits. Those of a
+// copy commit at once, and write only the rows that differ, so a repeated copy writes little log.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -13,12 +14,16 @@
 
 namespace spantree::postgres {
 
+// Contains every link that the source has put, unless the database has lost transactions.
+IdRange ReadRegisteredIdRange(Connection& connection, const std::string& schema);
+
 class LinkRegistry {
  public:
-  // Rows with another `copy_number` count as deleted.
+  // Release 0.2.0 ignores the rows that do not have the state's `copy_number`.
   LinkRegistry(Connection& connection, const std::string& schema, const SourceTable& table,
                uint64_t copy_number, Outbox& outbox)
       : connection_(connection),
+        schema_(schema),
         registry_table_(schema + ".links"),
         table_(table),
         copy_number_(copy_number),
@@ -27,8 +32,14 @@ class LinkRegistry {
   // The keys must have their ids.
   void ApplyChanges(std::span<const RowChange> changes);
   // Throws as RejectRow does if two rows have one key. Only an open transaction may have such rows.
-  void RejectDuplicateKeys() const;
-  // Deletes the links of earlier copies that this one has not inserted.
+  void EndTransaction();
+
+  // Records the rows of a copy, and adds no updates.
+  void RecordRows(std::span<const RowChange> rows);
+  void BeginCopy();
+  void CopyRows(std::span<const RowChange> rows);
+  // Deletes the links that CopyRows has not seen, or throws as EndTransaction does. The connection
+  // must have an open transaction.
   void FinishCopy();
 
  private:
@@ -43,6 +54,9 @@ class LinkRegistry {
     Update update;
   };
 
+  Row MakeRow(const RowChange& change, const Row& old_row) const;
+  void RejectDuplicateKeys() const;
+  void RejectDuplicateCopiedKeys();
   void ApplyRowChanges(std::span<const RowChange> changes);
   void TruncateRelations(std::span<const RelationId> relations);
   void LoadRows(SqlArray ids);
@@ -51,9 +65,11 @@ class LinkRegistry {
   Row RemoveRow(uint64_t id, uint64_t identity);
   bool HasDuplicateRow(uint64_t id) const;
   void StoreRows();
-  void DeleteLinks(std::string_view condition);
+  // `query` returns their ids.
+  void DeleteLinks(std::string_view query);
 
   Connection& connection_;
+  std::string schema_;
   std::string registry_table_;
   const SourceTable& table_;
   uint64_t copy_number_;
@@ -62,6 +78,8 @@ class LinkRegistry {
   // Rows whose key belongs to another row, by link id and RowChange::new_identity. One of them
   // becomes the link when that row is removed.
   std::multimap<std::pair<uint64_t, uint64_t>, NewRow> duplicate_rows_;
+  // The open transaction's rows with an invalid key and a toastable site, by their identity.
+  std::multimap<uint64_t, Row> keyless_rows_;
   // The last RowChange::identity_layout of each relation.
   std::map<RelationId, uint64_t> identity_layouts_;
 };

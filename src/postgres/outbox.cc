@@ -25,8 +25,25 @@ bool Outbox::Resume() {
   return offset->chunk_number == state_.last_chunk_number || SendChunksAfter(offset->chunk_number);
 }
 
+// Only a transaction that writes waits for the standbys.
+void Outbox::AwaitSynchronousStandbys() {
+  connection_.Execute(
+      fmt::format("SET LOCAL synchronous_commit = on; UPDATE {}.state SET owner = owner WHERE {}",
+                  schema_, kHasSynchronousStandbys));
+}
+
+void Outbox::BeginCopy() {
+  is_copy_ = true;
+  ClearTable(connection_, schema_ + ".copy_outbox");
+  // A database that has lost transactions must not reuse their numbers.
+  if (const std::optional<SyncOffset> offset = SyncOffset::Parse(writer_.offset())) {
+    state_.last_chunk_number = std::max(state_.last_chunk_number, offset->chunk_number);
+  }
+}
+
 void Outbox::Begin() {
-  if (!std::exchange(is_open_, true)) connection_.Execute("BEGIN");
+  if (!std::exchange(is_open_, true))
+    connection_.Execute("BEGIN; SET LOCAL synchronous_commit = on");
 }
 
 void Outbox::AddUpdate(const Update& update) {
@@ -52,7 +69,10 @@ void Outbox::Commit(Lsn end_lsn) {
                       {state_.base_offset, std::to_string(state_.base_chunk_number),
                        std::to_string(state_.last_chunk_number), FormatLsn(end_lsn)});
   connection_.Execute("COMMIT");
-  is_open_ = false;
+  is_open_ = is_copy_ = false;
+}
+
+void Outbox::SendLastTransaction() {
   if (!SendChunksAfter(state_.base_chunk_number)) {
     throw TransientError(fmt::format("rows of {}.outbox have been deleted", schema_));
   }
@@ -76,7 +96,8 @@ void Outbox::InsertChunks() {
     const size_t count = std::min({rest.size(), kUpdatesPerBatch, max_request_update_count_});
     ++inserted_chunk_count_;
     connection_.ExecuteWithBytes(
-        fmt::format("INSERT INTO {}.outbox VALUES ({}, {}, $1)", schema_,
+        fmt::format("INSERT INTO {}.{} VALUES ({}, {}, $1)", schema_,
+                    is_copy_ ? "copy_outbox" : "outbox",
                     state_.last_chunk_number + inserted_chunk_count_, count),
         EncodeUpdates(rest.first(count)));
     rest = rest.subspan(count);
@@ -85,12 +106,17 @@ void Outbox::InsertChunks() {
 }
 
 bool Outbox::SendChunksAfter(uint64_t chunk_number) {
-  const SqlRows totals = connection_.Execute(fmt::format(
-      "SELECT count(*), coalesce(sum(update_count), 0) FROM {}.outbox WHERE chunk_number > {}",
-      schema_, chunk_number));
+  const SqlRows totals = connection_.Execute(
+      fmt::format("SELECT count(*), coalesce(sum(update_count), 0), coalesce(max(update_count), 0) "
+                  "FROM {}.outbox WHERE chunk_number > {}",
+                  schema_, chunk_number));
   const uint64_t chunk_count = totals.GetInteger(0, 0);
   const uint64_t update_count = totals.GetInteger(0, 1);
   if (chunk_number + chunk_count != state_.last_chunk_number) return false;
+  // An offset cannot name a part of a chunk.
+  if (totals.GetInteger(0, 2) > max_request_update_count_) {
+    throw CopyRequiredError("--batch-rows is lower than the size of a pending request");
+  }
   const bool is_atomic = update_count <= max_request_update_count_;
   if (!is_atomic) {
     LogProgress("storing the {} updates before LSN {} in {} requests, since one holds at most {}",
@@ -108,7 +134,7 @@ bool Outbox::SendChunksAfter(uint64_t chunk_number) {
       ValidateEncodedUpdates(chunks.GetText(row, 0));
       AppendDecodedUpdates(chunks.GetText(row, 0), updates);
     }
-    writer_.StartWrite(std::move(updates), {state_.schema_id, chunk_number, state_.end_lsn},
+    writer_.StartWrite(std::move(updates), chunk_number, state_.end_lsn,
                        chunk_number == state_.last_chunk_number);
   }
   return true;

@@ -4,6 +4,9 @@
 //
 // A transaction commits only after the service has stored the previous one. So a service that has
 // lost nothing is at the state's `base_offset`, or at one of the last transaction's chunks.
+//
+// Nothing is sent before the synchronous standbys have its commit, and with it the source
+// transaction. So a failover to one of them loses nothing that the service has stored.
 #pragma once
 
 #include "postgres/service_writer.h"
@@ -19,12 +22,20 @@ class Outbox {
   // Sends the chunks that the service lacks. Returns false if it lacks more than the table has.
   bool Resume();
 
+  // Returns when the synchronous standbys have all log so far. No transaction may be open.
+  void AwaitSynchronousStandbys();
+
+  // The chunks up to the next Commit go to an unlogged table, and need no open transaction. A crash
+  // of the server loses them. The state must say that a copy is due.
+  void BeginCopy();
   // Starts a transaction of the connection, unless one is open.
   void Begin();
   bool is_open() const { return is_open_; }
   void AddUpdate(const Update& update);
-  // Commits, and sends the updates: as one request if they fit. The last request is still pending.
+  // SendLastTransaction must follow.
   void Commit(Lsn end_lsn);
+  // Sends the updates as one request if they fit. The last request is still pending.
+  void SendLastTransaction();
 
  private:
   void RemoveOverwrittenUpdates();
@@ -39,6 +50,7 @@ class Outbox {
 
   // Of the open transaction.
   bool is_open_ = false;
+  bool is_copy_ = false;
   uint64_t inserted_chunk_count_ = 0;
   std::vector<Update> updates_;  // Not yet in a chunk.
 };

@@ -100,8 +100,8 @@ TruncateMessage ReadTruncate(MessageReader& reader) {
 ReplicationMessage ReadPluginMessage(MessageReader& reader) {
   switch (const char type = reader.ReadByte()) {
     case 'B':
-      reader.ReadBytes(8 + 8 + 4);  // The commit's LSN and time, and the transaction id.
-      return BeginMessage{};
+      reader.ReadBytes(8 + 8);  // The commit's LSN and time.
+      return BeginMessage{reader.ReadInteger<uint32_t>()};
     case 'C': {
       reader.ReadBytes(1 + 8);  // Flags and the commit's LSN.
       const Lsn end_lsn(reader.ReadInteger<uint64_t>());
@@ -164,11 +164,11 @@ ReplicationMessage DecodeReplicationMessage(std::string_view bytes) {
   return message;
 }
 
-std::string EncodeStatusUpdate(Lsn confirmed_lsn, int64_t unix_time_us) {
+std::string EncodeStatusUpdate(const StatusUpdate& status, int64_t unix_time_us) {
   std::string bytes = "r";
-  // The written, flushed and applied positions, and the time.
-  for (uint64_t field : {confirmed_lsn.value, confirmed_lsn.value, confirmed_lsn.value,
-                         static_cast<uint64_t>(unix_time_us - kEpochUnixTimeUs)}) {
+  for (uint64_t field :
+       {status.written_lsn.value, status.flushed_lsn.value, status.applied_lsn.value,
+        static_cast<uint64_t>(unix_time_us - kEpochUnixTimeUs)}) {
     boost::endian::native_to_big_inplace(field);
     bytes.append(reinterpret_cast<const char*>(&field), sizeof(field));
   }

@@ -35,7 +35,9 @@ using Tuple = std::vector<ColumnValue>;
 struct KeepaliveMessage {
   Lsn sent_lsn;  // Between transactions: all commits before it have been sent.
 };
-struct BeginMessage {};
+struct BeginMessage {
+  uint32_t transaction_id = 0;
+};
 struct CommitMessage {
   Lsn end_lsn;  // A stream that starts here begins with the next transaction.
 };
@@ -70,7 +72,14 @@ using ReplicationMessage =
 // The result refers to `bytes`, the payload of one CopyData message. Throws InputError.
 ReplicationMessage DecodeReplicationMessage(std::string_view bytes);
 
-// Lets the server discard the log before `confirmed_lsn`, and requests a keepalive message.
-std::string EncodeStatusUpdate(Lsn confirmed_lsn, int64_t unix_time_us);
+// The server discards the log before `flushed_lsn`. A position of 0 is not reported.
+struct StatusUpdate {
+  Lsn written_lsn;
+  Lsn flushed_lsn;
+  Lsn applied_lsn;
+};
+
+// Also requests a keepalive message.
+std::string EncodeStatusUpdate(const StatusUpdate& status, int64_t unix_time_us);
 
 }  // namespace spantree::postgres

@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <boost/algorithm/hex.hpp>
+#include <ranges>
+
 #include "format/fields.h"
 #include "graph/check.h"
 
@@ -12,6 +15,9 @@ namespace {
 constexpr auto kPollTimeout = std::chrono::milliseconds(20);
 // The server closes a connection that sends nothing for wal_sender_timeout.
 constexpr auto kStatusInterval = std::chrono::milliseconds(500);
+
+// Of the checks whether a transaction has become visible, which usually takes one commit's time.
+constexpr auto kMinVisibilityInterval = std::chrono::microseconds(100);
 
 // `tuple` may omit values that it shares with `old_tuple`.
 uint64_t HashColumns(const Tuple& tuple, const std::optional<Tuple>& old_tuple,
@@ -26,13 +32,20 @@ uint64_t HashColumns(const Tuple& tuple, const std::optional<Tuple>& old_tuple,
 
 }  // namespace
 
-ReplicationStream::ReplicationStream(const SyncOptions& options, SourceTable table,
-                                     const std::atomic<Lsn>& durable_lsn)
-    : connection_(options.database, Connection::Mode::kReplication),
-      shutdown_detector_(options.database),
+ReplicationStream::ReplicationStream(const Connection& sibling, const SyncOptions& options,
+                                     SourceTable table, const std::atomic<Lsn>& durable_lsn)
+    : connection_(sibling.OpenSibling(Connection::Mode::kReplication)),
+      sql_connection_(sibling.OpenSibling()),
       table_(std::move(table)),
       durable_lsn_(durable_lsn),
       queue_(durable_lsn, std::min(options.max_request_update_count, kUpdatesPerBatch)) {
+  for (size_t field = 0; field < kLinkFieldCount; ++field) {
+    const SqlRows name =
+        sql_connection_.Execute("SELECT encode(convert_to($1, getdatabaseencoding()), 'hex')",
+                                {table_.format.columns[field]});
+    encoded_columns_[field] = boost::algorithm::unhex(std::string(name.GetText(0, 0)));
+  }
+  connection_.DisableTextConversion();
   connection_.Execute(fmt::format(
       "START_REPLICATION SLOT {0} LOGICAL {1} (proto_version '1', publication_names '{0}')",
       options.GetObjectName(), FormatLsn(durable_lsn)));
@@ -60,7 +73,17 @@ void ReplicationStream::HandleMessage(const KeepaliveMessage& message) {
   PushBatch();
 }
 
-void ReplicationStream::HandleMessage(const BeginMessage& /*message*/) {
+// The server sends a transaction when its commit record is flushed. It becomes visible later, after
+// the synchronous standbys have confirmed it.
+void ReplicationStream::HandleMessage(const BeginMessage& message) {
+  for (auto delay = kMinVisibilityInterval; !snapshot_.IsVisible(message.transaction_id);) {
+    snapshot_ = TransactionSnapshot::Read(sql_connection_);
+    if (snapshot_.IsVisible(message.transaction_id)) break;
+    if (stop_token_.stop_requested()) throw TransientError("the replication stream is closed");
+    SendStatusIfDue();
+    std::this_thread::sleep_for(delay);
+    delay = std::min<std::chrono::microseconds>(2 * delay, kPollTimeout);
+  }
   is_in_transaction_ = true;
 }
 
@@ -72,9 +95,9 @@ void ReplicationStream::HandleMessage(const CommitMessage& message) {
 }
 
 void ReplicationStream::HandleMessage(const RelationMessage& message) {
-  // Other tables may have been added to the publication.
   if (!table_.relation_names.contains(message.relation)) return;
   RelationLayout& layout = layouts_[message.relation];
+  const uint64_t previous_identity_layout = layout.identity_layout;
   layout = {.identity_layout = message.relation};
   for (size_t index = 0; index < message.columns.size(); ++index) {
     const RelationMessage::Column& column = message.columns[index];
@@ -83,9 +106,15 @@ void ReplicationStream::HandleMessage(const RelationMessage& message) {
     layout.identity_layout =
         XXH64(column.name.data(), column.name.size(), layout.identity_layout + column.type);
   }
+  if (layout.identity_layout != previous_identity_layout &&
+      std::ranges::count(std::views::values(row_errors_), message.relation, &RowError::relation) >
+          0) {
+    throw CopyRequiredError("the replica identity has changed while a row was invalid");
+  }
   for (size_t field = 0; field < kLinkFieldCount; ++field) {
     const std::string_view name = table_.format.columns[field];
-    const auto column = std::ranges::find(message.columns, name, &RelationMessage::Column::name);
+    const auto column =
+        std::ranges::find(message.columns, encoded_columns_[field], &RelationMessage::Column::name);
     if (column == message.columns.end()) {
       throw InputError(
           fmt::format("a replicated row has no column {}; run this command once with --recopy",
@@ -97,7 +126,7 @@ void ReplicationStream::HandleMessage(const RelationMessage& message) {
 }
 
 void ReplicationStream::HandleMessage(const RowMessage& message) {
-  if (!table_.relation_names.contains(message.relation)) return;
+  CheckRelation(message.relation);
   const RelationLayout& layout = layouts_.at(message.relation);
   const auto select_columns = [&](const std::optional<Tuple>& tuple) -> std::optional<RowValues> {
     if (!tuple) return std::nullopt;
@@ -142,6 +171,7 @@ void ReplicationStream::HandleMessage(const RowMessage& message) {
 
 void ReplicationStream::HandleMessage(const TruncateMessage& message) {
   for (const RelationId relation : message.relations) {
+    CheckRelation(relation);
     std::erase_if(row_errors_,
                   [&](const auto& entry) { return entry.second.relation == relation; });
     batch_.AddChange({.relation = relation, .is_truncate = true});
@@ -149,20 +179,43 @@ void ReplicationStream::HandleMessage(const TruncateMessage& message) {
   if (batch_.IsFull()) PushBatch();
 }
 
+// Either `table_` is outdated, or another table was added to the publication. A copy corrects both.
+void ReplicationStream::CheckRelation(RelationId relation) const {
+  if (table_.relation_names.contains(relation)) return;
+  throw CopyRequiredError(
+      fmt::format("the stream has a change of the relation with OID {}, which was not a part of {}",
+                  relation, table_.name));
+}
+
 void ReplicationStream::PushBatch() {
   while (!queue_.TryPush(batch_, kPollTimeout) && !stop_token_.stop_requested()) SendStatusIfDue();
   batch_ = {};
 }
 
+// synchronous_standby_names may match the connector, as '*' does. The server selects only among the
+// clients whose last status has a flushed position, but only that position advances the slot. So it
+// is withdrawn at once. It releases no commit, since the real standbys have already reached it.
 void ReplicationStream::SendStatusIfDue() {
   const auto now = std::chrono::steady_clock::now();
-  if (now < next_status_time_ && confirmed_lsn_ == durable_lsn_.load()) return;
-  shutdown_detector_.CheckIsOpen();
-  next_status_time_ = now + kStatusInterval;
-  confirmed_lsn_ = durable_lsn_;
-  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-  connection_.SendCopyData(
-      EncodeStatusUpdate(confirmed_lsn_, unix_time / std::chrono::microseconds(1)));
+  const Lsn lsn = durable_lsn_;
+  if (now >= next_status_time_) {
+    next_status_time_ = now + kStatusInterval;
+    has_synchronous_standbys_ =
+        sql_connection_.Execute(fmt::format("SELECT {}", kHasSynchronousStandbys)).GetBool(0, 0);
+  } else if (lsn == confirmed_lsn_) {
+    return;
+  }
+  const int64_t unix_time_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  std::vector<std::string> messages;
+  if (has_synchronous_standbys_) {
+    if (lsn != confirmed_lsn_) messages.push_back(EncodeStatusUpdate({lsn, lsn}, unix_time_us));
+    messages.push_back(EncodeStatusUpdate({.written_lsn = lsn}, unix_time_us));
+  } else {
+    messages.push_back(EncodeStatusUpdate({lsn, lsn, lsn}, unix_time_us));
+  }
+  confirmed_lsn_ = lsn;
+  connection_.SendCopyData(messages);
 }
 
 }  // namespace spantree::postgres

@@ -1,4 +1,5 @@
-// Receives and decodes the changes of a replication slot on a thread of its own.
+// Receives and decodes the changes of a replication slot on a thread of its own. It passes on a
+// transaction only once SQL sessions see it, so the catalogs include that transaction's changes.
 #pragma once
 
 #include <atomic>
@@ -7,13 +8,15 @@
 
 #include "postgres/change_queue.h"
 #include "postgres/source_table.h"
+#include "postgres/transaction_snapshot.h"
 
 namespace spantree::postgres {
 
 class ReplicationStream {
  public:
-  // Starts at `durable_lsn`, and confirms its later values to the server.
-  ReplicationStream(const SyncOptions& options, SourceTable table,
+  // Starts at `durable_lsn`, and confirms its later values to the server. The synchronous standbys
+  // must have the log up to each value.
+  ReplicationStream(const Connection& sibling, const SyncOptions& options, SourceTable table,
                     const std::atomic<Lsn>& durable_lsn);
 
   // See ChangeQueue::Pop.
@@ -40,24 +43,28 @@ class ReplicationStream {
   void HandleMessage(const RowMessage& message);
   void HandleMessage(const TruncateMessage& message);
   void HandleMessage(const IgnoredMessage& /*message*/) {}
+  void CheckRelation(RelationId relation) const;
   void PushBatch();
   void SendStatusIfDue();
 
   Connection connection_;
-  // A fast shutdown ends all SQL sessions, such as this idle one, and then waits until the stream
-  // is confirmed or closed. Nothing can be confirmed while the service is unavailable.
-  Connection shutdown_detector_;
+  // A fast shutdown ends all SQL sessions, and then waits until the stream is confirmed or closed.
+  // Nothing can be confirmed while the service is unavailable, so an error here closes the stream.
+  Connection sql_connection_;
   SourceTable table_;
+  ColumnNames encoded_columns_;  // In the database's encoding, like all text of the stream.
   const std::atomic<Lsn>& durable_lsn_;
   ChangeQueue queue_;
 
   // Of the thread.
   std::stop_token stop_token_;
   std::unordered_map<RelationId, RelationLayout> layouts_;
+  TransactionSnapshot snapshot_;
   bool is_in_transaction_ = false;
   // The errors of rows that the open transaction may still correct, by RowChange::new_identity.
   std::unordered_multimap<uint64_t, RowError> row_errors_;
   ChangeBatch batch_;
+  bool has_synchronous_standbys_ = true;
   Lsn confirmed_lsn_;
   std::chrono::steady_clock::time_point next_status_time_;
   std::jthread thread_;

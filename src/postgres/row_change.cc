@@ -73,6 +73,7 @@ RowChange ParseRowChange(const RowFormat& format, RelationId relation,
                          std::optional<RowValues> new_row) {
   RowChange change{.relation = relation};
   if (old_row) change.old_key = TryParseKey(format, *old_row, kLinkKey);
+  change.is_old_key_invalid = old_row && !change.old_key;
   if (!new_row) return change;
   for (size_t field = 0; old_row && field < kLinkFieldCount; ++field) {
     if ((*new_row)[field].kind == Kind::kUnchanged && (*old_row)[field].kind == Kind::kText) {
@@ -80,6 +81,7 @@ RowChange ParseRowChange(const RowFormat& format, RelationId relation,
     }
   }
   ParseNewRow(format, *new_row, change);
+  change.is_new_key_invalid = !change.new_key;
   change.keeps_key = change.old_key == change.new_key;
   if (change.keeps_key) change.old_key.reset();
   return change;

@@ -23,7 +23,7 @@ struct RowFormat {
 
 struct RowKey {
   uint64_t id = 0;   // Of a mapped key, it is set by KeyMapping.
-  std::string text;  // Only of a mapped key.
+  std::string text;  // Only of a mapped key. KeyMapping converts it to UTF-8.
 
   friend bool operator==(const RowKey&, const RowKey&) = default;
 };
@@ -38,6 +38,9 @@ struct RowChange {
   bool is_truncate = false;
   // An update that leaves the key as it is. It has no `old_key`.
   bool keeps_key = false;
+  // Whether the row before and after the change exists, but has no valid key.
+  bool is_old_key_invalid = false;
+  bool is_new_key_invalid = false;
   std::optional<RowKey> old_key;  // Of the row that ceases to exist.
   std::optional<RowKey> new_key;  // Of the row that the following fields describe.
   std::array<Site, 2> sites;

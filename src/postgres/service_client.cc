@@ -20,4 +20,20 @@ void ThrowServiceError(const Error& error) {
   }
 }
 
+std::string FindOffset(std::span<const SourceState> sources, std::string_view name) {
+  const auto source = std::ranges::find(sources, name, &SourceState::name);
+  return source == sources.end() ? "" : source->offset.value_or("");
+}
+
+std::vector<SourceState> ServiceClient::ListSources() {
+  return Await<std::vector<SourceState>>(
+      [&](const auto& callback) { client.ListSources(callback); });
+}
+
+Version ServiceClient::ReadVersion() {
+  return Await<QueryResults>(
+             [&](const auto& callback) { client.AnswerQueries({TotalQuery{}}, {}, callback); })
+      .version;
+}
+
 }  // namespace spantree::postgres

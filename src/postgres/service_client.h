@@ -15,6 +15,9 @@ Value GetValueOrThrow(Result<Value> result) {
   return std::move(*result);
 }
 
+// Empty if the source is absent or has no offset.
+std::string FindOffset(std::span<const SourceState> sources, std::string_view name);
+
 struct ServiceClient {
   explicit ServiceClient(const ClientOptions& options) : client(io_context, options) {}
 
@@ -23,6 +26,12 @@ struct ServiceClient {
   Value Await(Start start) {
     return GetValueOrThrow(RunUntilComplete<Value>(io_context, std::move(start)));
   }
+
+  std::vector<SourceState> ListSources();
+  // Linearizable.
+  Version ReadVersion();
+  // Of the first response.
+  uint64_t GetClusterId() const { return client.GetFirstClusterId().value_or(0); }
 
   boost::asio::io_context io_context{1};
   Client client;

@@ -2,25 +2,34 @@
 
 namespace spantree::postgres {
 
-std::string ServiceWriter::ReadStoredOffset() {
-  const auto sources = service_.Await<std::vector<SourceState>>(
-      [&](const auto& callback) { service_.client.ListSources(callback); });
-  const auto source = std::ranges::find(sources, source_, &SourceState::name);
-  return source == sources.end() ? "" : source->offset.value_or("");
-}
-
-void ServiceWriter::OpenSource() {
+ServiceWriter::ServiceWriter(const SyncOptions& options, const ServerIdentity& server,
+                             std::string schema_id)
+    : service_(options.client) {
   const auto source = service_.Await<SourceState>(
-      [&](const auto& callback) { service_.client.OpenSource(source_, callback); });
+      [&](const auto& callback) { service_.client.OpenSource(options.source, callback); });
+  session_renewer_.emplace(options.client, source.session.value());
   offset_ = source.offset.value_or("");
+  next_offset_ = SyncOffset::Parse(offset_).value_or(SyncOffset{.link_ids = {}});
+  next_offset_.schema_id = std::move(schema_id);
+  next_offset_.server = server;
+  // The version of a restored cluster does not count the updates of its backup.
+  if (next_offset_.cluster_id != service_.GetClusterId()) next_offset_.update_count = 0;
+  next_offset_.cluster_id = service_.GetClusterId();
 }
 
-void ServiceWriter::StartWrite(std::vector<Update> updates, const SyncOffset& offset,
+void ServiceWriter::StartWrite(std::vector<Update> updates, uint64_t chunk_number, Lsn lsn,
                                bool ends_transaction) {
+  next_offset_.chunk_number = chunk_number;
+  next_offset_.lsn = lsn;
+  next_offset_.update_count += updates.size();
+  ++next_offset_.write_number;
+  for (const Update& update : updates) {
+    if (update.operation == Operation::kPut) next_offset_.link_ids.AddId(update.link.id.value);
+  }
   AwaitWrite();
-  offset_ = offset.ToString();
-  pending_write_ = std::async(
-      std::launch::async, [this, updates = std::move(updates), lsn = offset.lsn, ends_transaction] {
+  offset_ = next_offset_.ToString();
+  pending_write_ =
+      std::async(std::launch::async, [this, updates = std::move(updates), lsn, ends_transaction] {
         service_.Await<VersionRange>([&](const auto& callback) {
           service_.client.WriteInBulk(updates, {.source_offset = offset_}, callback);
         });

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <future>
 
+#include "client/session_renewer.h"
 #include "postgres/service_client.h"
 #include "postgres/sync_options.h"
 #include "postgres/sync_state.h"
@@ -12,25 +13,27 @@ namespace spantree::postgres {
 
 class ServiceWriter {
  public:
-  explicit ServiceWriter(const SyncOptions& options)
-      : source_(options.source), service_(options.client) {}
+  // Fences the previous writer of the source. The new session lasts as long as this object, also
+  // during a copy. `server` and `schema_id` become a part of each offset.
+  ServiceWriter(const SyncOptions& options, const ServerIdentity& server, std::string schema_id);
 
-  // Empty if the source has none.
-  std::string ReadStoredOffset();
-  // Fences the previous writer, and sets offset().
-  void OpenSource();
+  // Replaces SyncOffset::link_ids, if a smaller range is known to contain all links of the source.
+  void SetLinkIdRange(const IdRange& link_ids) { next_offset_.link_ids = link_ids; }
   // Waits for the previous write first. `updates` may be empty.
-  void StartWrite(std::vector<Update> updates, const SyncOffset& offset, bool ends_transaction);
+  void StartWrite(std::vector<Update> updates, uint64_t chunk_number, Lsn lsn,
+                  bool ends_transaction);
   void AwaitWrite();
 
-  // The service's offset once the pending write has succeeded.
+  uint64_t GetClusterId() const { return next_offset_.cluster_id; }
+  // The service's offset once the pending write has succeeded. Empty if the source has none.
   const std::string& offset() const { return offset_; }
   // The service has acknowledged all transactions before it.
   std::atomic<Lsn>& durable_lsn() { return durable_lsn_; }
 
  private:
-  std::string source_;
   ServiceClient service_;
+  std::optional<SessionRenewer> session_renewer_;
+  SyncOffset next_offset_;
   std::string offset_;
   std::atomic<Lsn> durable_lsn_;
   std::future<void> pending_write_;

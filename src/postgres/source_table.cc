@@ -7,12 +7,13 @@ namespace spantree::postgres {
 namespace {
 
 // Defines `relations` for `query`: the table $1, and its partitions or children at any depth.
+// Queries omit a partition from the first transaction of DETACH PARTITION CONCURRENTLY on.
 std::string AddRelationsClause(std::string_view query) {
   return fmt::format(R"(
       WITH RECURSIVE relations(id, attachment) AS (
         SELECT to_regclass($1)::oid, ''
         UNION SELECT inhrelid, pg_inherits.xmin::text FROM pg_inherits, relations
-              WHERE inhparent = id) {})",
+              WHERE inhparent = id AND NOT inhdetachpending) {})",
                      query);
 }
 
@@ -30,22 +31,25 @@ std::string FormatUniqueIndexQuery(std::string_view column_parameter) {
 std::string ReadColumnType(Connection& connection, const SourceTable& table, LinkField field) {
   const std::string& column = table.format.columns[field];
   const SqlRows rows = connection.Execute(R"(
-      WITH RECURSIVE types(id, is_generated) AS (
-        SELECT atttypid, attgenerated <> '' FROM pg_attribute
+      WITH RECURSIVE types(id) AS (
+        SELECT atttypid FROM pg_attribute
         WHERE attrelid = $1::regclass AND attname = $2 AND attnum > 0
-        UNION SELECT typbasetype, is_generated FROM pg_type, types WHERE oid = id)
-      SELECT format_type(id, NULL), is_generated FROM types, pg_type
-      WHERE oid = id AND typtype <> 'd')",
+        UNION SELECT typbasetype FROM pg_type, types WHERE oid = id)
+      SELECT format_type(id, NULL) FROM types, pg_type WHERE oid = id AND typtype <> 'd')",
                                           {table.name, column});
   if (rows.GetRowCount() == 0) {
     throw InputError(fmt::format("table {} has no column {}; name it with --columns {}=COLUMN",
                                  table.name, QuoteValue(column), SyncOptions().columns[field]));
   }
-  if (rows.GetBool(0, 1)) {
+  const SqlRows generated_columns = connection.Execute(AddRelationsClause(R"(
+      SELECT id::regclass FROM relations, pg_attribute
+      WHERE attrelid = id AND attname = $2 AND attgenerated <> '')"),
+                                                       {table.name, column});
+  if (generated_columns.GetRowCount() > 0) {
     throw InputError(
-        fmt::format("column {} is generated, so PostgreSQL does not replicate it; use an ordinary "
-                    "column that a trigger sets",
-                    QuoteValue(column)));
+        fmt::format("column {} of {} is generated, so PostgreSQL does not replicate it; use an "
+                    "ordinary column that a trigger sets",
+                    QuoteValue(column), generated_columns.GetText(0, 0)));
   }
   return std::string(rows.GetText(0, 0));
 }
@@ -105,7 +109,7 @@ void ReadRelations(Connection& connection, SourceTable& table) {
           rows.GetText(row, 0)));
     }
     if (!rows.GetBool(row, 2)) {
-      throw InputError(fmt::format(
+      throw ReplicaIdentityError(fmt::format(
           "the replica identity of {0} does not include column {1}; make that column "
           "a primary key that is not deferrable, or run ALTER TABLE {0} REPLICA IDENTITY FULL",
           rows.GetText(row, 0), QuoteValue(key_column)));
@@ -121,7 +125,52 @@ void ReadRelations(Connection& connection, SourceTable& table) {
   }
 }
 
+[[noreturn]] void RejectMissingTable(std::string_view name) {
+  throw InputError(fmt::format(
+      "--table {} does not exist; as in SQL, a name with capital letters needs double quotes",
+      name));
+}
+
 }  // namespace
+
+// Under the role's search_path, every name is qualified.
+std::string ReadUserSchemas(Connection& connection) {
+  const SqlRows rows = connection.Execute(
+      "SET LOCAL search_path TO DEFAULT; SELECT pg_catalog.current_schemas(false)");
+  return std::string(rows.GetText(0, 0));
+}
+
+// The connector's own schema has a table `links`, and is in the path of a role with the same name.
+std::string ResolveTableName(Connection& connection, const SyncOptions& options) {
+  const std::string schemas = ReadUserSchemas(connection);
+  connection.Execute("BEGIN");
+  connection.Execute(
+      "SELECT set_config('search_path', coalesce(string_agg(quote_ident(name), ','), ''), true) "
+      "FROM unnest($1::text[]) AS name WHERE name <> $2",
+      {schemas, options.GetObjectName()});
+  const SqlRows ids =
+      connection.Execute("SELECT pg_catalog.to_regclass($1)::pg_catalog.oid", {options.table});
+  connection.Execute("COMMIT");
+  if (ids.IsNull(0, 0)) RejectMissingTable(options.table);
+  const SqlRows names =
+      connection.Execute("SELECT $1::oid::regclass", {std::string(ids.GetText(0, 0))});
+  return std::string(names.GetText(0, 0));
+}
+
+void ValidateTablePrivileges(Connection& connection, const SourceTable& table) {
+  const SqlRows rows = connection.Execute(AddRelationsClause(R"(
+      SELECT current_user, 'CREATE on the database'
+      WHERE NOT has_database_privilege(current_database(), 'CREATE')
+      UNION ALL
+      SELECT current_user, 'the ownership of ' || id::regclass FROM relations, pg_class
+      WHERE oid = id AND relkind <> 'p' AND NOT pg_has_role(relowner, 'USAGE')
+      UNION ALL
+      SELECT current_user, 'SELECT on ' || $1 WHERE NOT has_table_privilege($1, 'SELECT'))"),
+                                          {table.name});
+  if (rows.GetRowCount() == 0) return;
+  throw InputError(
+      fmt::format("the role {} lacks {}", QuoteValue(rows.GetText(0, 0)), rows.GetText(0, 1)));
+}
 
 SourceTable DescribeTable(Connection& connection, const SyncOptions& options) {
   const SqlRows rows = connection.Execute(fmt::format(R"(
@@ -130,11 +179,7 @@ SourceTable DescribeTable(Connection& connection, const SyncOptions& options) {
       FROM pg_class WHERE oid = to_regclass($1))",
                                                       FormatUniqueIndexQuery("$2")),
                                           {options.table, options.columns[kLinkKey]});
-  if (rows.GetRowCount() == 0) {
-    throw InputError(fmt::format(
-        "--table {} does not exist; as in SQL, a name with capital letters needs double quotes",
-        options.table));
-  }
+  if (rows.GetRowCount() == 0) RejectMissingTable(options.table);
   SourceTable table{std::string(rows.GetText(0, 0)), {options.columns}, rows.GetBool(0, 1)};
   ReadColumnTypes(connection, table);
   ReadRelations(connection, table);
@@ -186,6 +231,7 @@ void ReadAllRows(Connection& connection, const SourceTable& table,
   for (const std::string& column : table.format.columns) columns += QuoteIdentifier(column) + ", ";
   connection.Execute(fmt::format("DECLARE all_rows NO SCROLL CURSOR FOR SELECT {}tableoid FROM {}",
                                  columns, table.name));
+  connection.DisableTextConversion();
   ChangeBatch batch;
   for (;;) {
     const SqlRows rows = connection.Execute("FETCH 5000 FROM all_rows");

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "graph/check.h"
 #include "postgres/connection.h"
 #include "postgres/row_change.h"
 
@@ -18,6 +19,19 @@ struct SourceTable {
   friend bool operator==(const SourceTable&, const SourceTable&) = default;
 };
 
+// The replica identity does not include the link key.
+class ReplicaIdentityError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+// The schemas of the role's own search_path, as the text of an array.
+std::string ReadUserSchemas(Connection& connection);
+// Returns `options.table` with its schema, which the functions below require. Throws InputError.
+std::string ResolveTableName(Connection& connection, const SyncOptions& options);
+// Throws InputError if the role cannot publish or read the table.
+void ValidateTablePrivileges(Connection& connection, const SourceTable& table);
+
 // Throws InputError if the table cannot be replicated.
 SourceTable DescribeTable(Connection& connection, const SyncOptions& options);
 
@@ -32,7 +46,8 @@ std::string ReadSchemaFingerprint(Connection& connection, const SyncOptions& opt
 // Changes with every statement that rewrites the table. An earlier snapshot may then see no rows.
 std::string ReadStorageFingerprint(Connection& connection, const SourceTable& table);
 
-// Passes all rows of the connection's open transaction to `consume`, as inserts.
+// Passes all rows of the connection's open transaction to `consume`, as inserts. Their keys, and
+// all later results of the connection, have the database's encoding.
 void ReadAllRows(Connection& connection, const SourceTable& table,
                  const std::function<void(ChangeBatch)>& consume);
 

@@ -2,14 +2,13 @@
 
 #include <sstream>
 
+#include "graph/check.h"
+
 namespace spantree::postgres {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
-
 // Every table has a primary key, since a publication FOR ALL TABLES would require one.
 constexpr const char* kSchemaDefinition = R"(
-    CREATE SCHEMA IF NOT EXISTS {0};
     CREATE TABLE {0}.state (
       schema_id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
       format_version integer NOT NULL DEFAULT {1},
@@ -34,24 +33,57 @@ constexpr const char* kSchemaDefinition = R"(
     CREATE INDEX ON {0}.link_keys (id) WHERE is_rehashed;
     CREATE TABLE {0}.site_keys (LIKE {0}.link_keys INCLUDING ALL))";
 
+// Release 0.2.0 has only kSchemaDefinition, and ignores these additions.
+// A copy writes to unlogged tables, because its slot retains all log that is written meanwhile.
+constexpr const char* kSchemaAdditions = R"(
+    ALTER TABLE {0}.state ADD owner_start_time_us bigint NOT NULL DEFAULT 0,
+      ADD timeline bigint NOT NULL DEFAULT 0, ADD cluster_id bigint NOT NULL DEFAULT 0;
+    CREATE UNLOGGED TABLE {0}.copy_outbox (PRIMARY KEY (chunk_number)) INHERITS ({0}.outbox);
+    CREATE UNLOGGED TABLE {0}.copied_ids (ids bigint[] NOT NULL);
+    ALTER TABLE {0}.copied_ids ALTER ids SET STORAGE EXTERNAL;
+    CREATE UNLOGGED TABLE {0}.exported_ids (LIKE {0}.copied_ids INCLUDING ALL);
+    CREATE TABLE {0}.unknown_links (id bigint PRIMARY KEY, is_lost boolean);
+    CREATE TABLE {0}.unresolved_tree_links (
+      id bigint PRIMARY KEY, tree oid NOT NULL, site_a bigint NOT NULL, site_b bigint NOT NULL))";
+
+// `schema` needs no quotes. A replication connection accepts no parameters.
+std::string FormatLockHolderQuery(std::string_view columns, const std::string& schema,
+                                  SyncLock lock) {
+  return fmt::format(R"(
+      SELECT {} FROM pg_locks JOIN pg_database ON database = oid
+      WHERE datname = current_database() AND locktype = 'advisory'
+        AND classid = '{}'::regnamespace AND objid = {} AND objsubid = 2)",
+                     columns, schema, static_cast<int>(lock));
+}
+
+// Returns false if no session held the lock.
+bool TerminateLockHolder(Connection& connection, const std::string& schema, SyncLock lock) {
+  const std::string query = FormatLockHolderQuery("pg_terminate_backend(pid, 1000)", schema, lock);
+  return connection.Execute(query).GetRowCount() > 0;
+}
+
 // If the lock is held, ends the session that holds it, and returns false.
 bool TryAcquireLock(Connection& connection, const std::string& schema, SyncLock lock) {
-  const std::initializer_list<std::string> key = {schema, std::to_string(static_cast<int>(lock))};
   const SqlRows attempt =
-      connection.Execute("SELECT pg_try_advisory_lock($1::regnamespace::integer, $2)", key);
+      connection.Execute(fmt::format("SELECT pg_try_advisory_lock('{}'::regnamespace::integer, {})",
+                                     schema, static_cast<int>(lock)));
   if (attempt.GetBool(0, 0)) return true;
-  connection.Execute(R"(
-      SELECT pg_terminate_backend(pid, 1000) FROM pg_locks JOIN pg_database ON database = oid
-      WHERE datname = current_database() AND locktype = 'advisory'
-        AND classid = $1::regnamespace AND objid = $2 AND objsubid = 2)",
-                     key);
+  TerminateLockHolder(connection, schema, lock);
   return false;
+}
+
+// The connection must hold SyncLock::kLinks.
+void UpgradeSchema(Connection& connection, const std::string& schema) {
+  if (!connection.Execute("SELECT to_regclass($1)", {schema + ".copy_outbox"}).IsNull(0, 0)) return;
+  connection.Execute(fmt::format(kSchemaAdditions, schema));
 }
 
 }  // namespace
 
 std::string SyncOffset::ToString() const {
-  return fmt::format("postgres {} {} {}", schema_id, chunk_number, FormatLsn(lsn));
+  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
+                     FormatLsn(lsn), server.system_id, server.timeline, server.start_time_us,
+                     cluster_id, update_count, link_ids.min, link_ids.max, write_number);
 }
 
 std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
@@ -62,6 +94,11 @@ std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
   input >> kind >> offset.schema_id >> offset.chunk_number >> lsn;
   if (!input || kind != "postgres") return std::nullopt;
   offset.lsn = ParseLsn(lsn);
+  if (input.eof()) return offset;
+  input >> offset.server.system_id >> offset.server.timeline >> offset.server.start_time_us >>
+      offset.cluster_id >> offset.update_count >> offset.link_ids.min >> offset.link_ids.max >>
+      offset.write_number;
+  if (!input) return std::nullopt;
   return offset;
 }
 
@@ -72,27 +109,51 @@ std::string ReadDatabaseId(Connection& connection) {
   return std::string(rows.GetText(0, 0));
 }
 
+// The owner of a table can attach code to it, which would run with this role's privileges.
+void ValidateSchemaOwner(Connection& connection, const std::string& schema) {
+  const SqlRows rows = connection.Execute(R"(
+      SELECT name, owner::regrole, quote_ident(current_user) FROM (
+        SELECT nspname::text, nspowner FROM pg_namespace WHERE nspname = $1
+        UNION ALL
+        SELECT oid::regclass::text, relowner FROM pg_class WHERE relnamespace = to_regnamespace($1)
+      ) AS objects(name, owner) WHERE NOT pg_has_role(owner, current_user, 'MEMBER'))",
+                                          {schema});
+  if (rows.GetRowCount() == 0) return;
+  throw InputError(fmt::format(
+      "{0} belongs to the role {1}, which could run its own code as {2}; connect as {1}, or make "
+      "{2} the owner of the schema {3} and its tables",
+      rows.GetText(0, 0), rows.GetText(0, 1), rows.GetText(0, 2), schema));
+}
+
 std::optional<SyncState> FindState(Connection& connection, const std::string& schema) {
   const SqlRows tables = connection.Execute(
-      "SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'state'", {schema});
+      fmt::format("SELECT FROM pg_tables WHERE schemaname = '{}' AND tablename = 'state'", schema));
   if (tables.GetRowCount() == 0) return std::nullopt;
-  const SqlRows rows = connection.Execute(
-      fmt::format("SELECT schema_id, owner, configuration, fingerprint, copy_number, base_offset, "
-                  "base_chunk_number, last_chunk_number, end_lsn, database_id FROM {}.state "
-                  "WHERE format_version = {}",
-                  schema, kFormatVersion));
+  // The fields of `addition` may be absent.
+  const SqlRows rows = connection.Execute(fmt::format(R"(
+      SELECT schema_id, owner, configuration, fingerprint, copy_number, base_offset,
+        base_chunk_number, last_chunk_number, end_lsn, database_id, format_version,
+        coalesce(addition.owner_start_time_us, 0), coalesce(addition.timeline, 0),
+        coalesce(addition.cluster_id, 0)
+      FROM {}.state, json_to_record(to_json(state))
+        AS addition(owner_start_time_us bigint, timeline bigint, cluster_id bigint)
+      WHERE format_version BETWEEN 1 AND {})",
+                                                      schema, SyncState().format_version));
   if (rows.GetRowCount() != 1) {
     throw std::runtime_error(
-        fmt::format("{}.state has {} rows with format_version {}, instead of 1", schema,
-                    rows.GetRowCount(), kFormatVersion));
+        fmt::format("{}.state has {} rows with a format_version from 1 to {}, instead of 1", schema,
+                    rows.GetRowCount(), SyncState().format_version));
   }
   const auto get_text = [&](int column) { return std::string(rows.GetText(0, column)); };
-  return SyncState{.schema_id = get_text(0),
-                   .owner = get_text(1),
+  return SyncState{.format_version = rows.GetInteger(0, 10),
+                   .schema_id = get_text(0),
+                   .owner = {get_text(1), rows.GetInteger(0, 11)},
                    .database_id = get_text(9),
                    .configuration = get_text(2),
                    .fingerprint = get_text(3),
                    .copy_number = rows.GetInteger(0, 4),
+                   .timeline = rows.GetInteger(0, 12),
+                   .cluster_id = rows.GetInteger(0, 13),
                    .base_offset = get_text(5),
                    .base_chunk_number = rows.GetInteger(0, 6),
                    .last_chunk_number = rows.GetInteger(0, 7),
@@ -104,27 +165,56 @@ SyncState ReadState(Connection& connection, const std::string& schema) {
   throw std::runtime_error(fmt::format("the table {}.state no longer exists", schema));
 }
 
-std::string TakeOwnership(Connection& connection, const std::string& schema) {
+void ClearTable(Connection& connection, const std::string& table) {
+  connection.Execute("DELETE FROM " + table);
+  connection.Execute("VACUUM " + table);
+}
+
+SyncOwner TakeOwnership(Connection& connection, const std::string& schema) {
   connection.Execute("BEGIN");
   connection.Execute("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", {schema});
+  connection.Execute(fmt::format("CREATE SCHEMA IF NOT EXISTS {}", schema));
+  // Another role may have created the schema since the last check.
+  ValidateSchemaOwner(connection, schema);
   if (!FindState(connection, schema)) {
-    connection.Execute(fmt::format(kSchemaDefinition, schema, kFormatVersion));
+    connection.Execute(fmt::format(kSchemaDefinition, schema, SyncState().format_version));
   }
   connection.Execute("COMMIT");
   while (!TryAcquireLock(connection, schema, SyncLock::kLinks)) continue;
-  const SqlRows rows = connection.Execute(
-      fmt::format("UPDATE {}.state SET owner = gen_random_uuid() RETURNING owner", schema));
-  return std::string(rows.GetText(0, 0));
+  UpgradeSchema(connection, schema);
+  const SqlRows rows = connection.Execute(fmt::format(R"(
+      UPDATE {}.state SET owner = gen_random_uuid(), owner_start_time_us =
+        greatest(owner_start_time_us + 1, extract(epoch FROM clock_timestamp()) * 1000000)
+      RETURNING owner, owner_start_time_us)",
+                                                      schema));
+  return {std::string(rows.GetText(0, 0)), rows.GetInteger(0, 1)};
+}
+
+void RenewOwnership(Connection& connection, const std::string& schema, const SyncOwner& owner) {
+  AcquireLock(connection, schema, SyncLock::kLinks, owner);
+  UpgradeSchema(connection, schema);
+  connection.Execute(
+      fmt::format("UPDATE {}.state SET owner = $1, owner_start_time_us = $2", schema),
+      {owner.id, std::to_string(owner.start_time_us)});
+  for (const SyncLock lock : {SyncLock::kCopyReader, SyncLock::kSlotCreation}) {
+    while (TerminateLockHolder(connection, schema, lock)) continue;
+  }
 }
 
 void AcquireLock(Connection& connection, const std::string& schema, SyncLock lock,
-                 const std::string& owner) {
+                 const SyncOwner& owner) {
   for (bool has_lock = false;; has_lock = TryAcquireLock(connection, schema, lock)) {
-    if (ReadState(connection, schema).owner != owner) {
+    const SyncOwner last_owner = ReadState(connection, schema).owner;
+    if (last_owner.id != owner.id && last_owner.start_time_us >= owner.start_time_us) {
       throw std::runtime_error("another connector with the same --source has replaced this one");
     }
     if (has_lock) return;
   }
+}
+
+bool HasConnectedOwner(Connection& connection, const std::string& schema) {
+  return connection.Execute(FormatLockHolderQuery("pid", schema, SyncLock::kLinks)).GetRowCount() >
+         0;
 }
 
 }  // namespace spantree::postgres

@@ -1,30 +1,37 @@
 #include "postgres/table_follower.h"
 
-#include <fmt/ranges.h>
-
 #include <ranges>
 
 #include "format/fields.h"
 #include "graph/check.h"
+#include "postgres/lost_links.h"
 #include "postgres/replication_stream.h"
 #include "postgres/sync_log.h"
 
 namespace spantree::postgres {
 namespace {
 
-// An idle connector checks the schema and stores its offset at this interval. That advances the
-// slot, renews the session, and reveals a service that has lost writes.
-constexpr Duration kIdleInterval = std::chrono::seconds(1);
+// A repeated copy writes little log, so a further one would lose its slot too.
+constexpr int kMaxSlotInvalidationCount = 3;
 
 // From this version on, UPDATE and DELETE fail on a table whose replica identity has a generated
 // column that a publication omits. Earlier versions cannot publish such columns.
 constexpr int kGeneratedColumnsServerVersion = 18'00'00;
 
+// A successor ends this session, which could otherwise keep locks or create a slot after its start.
+Connection OpenFencedSession(const Connection& sibling, const std::string& schema, SyncLock lock,
+                             const SyncOwner& owner) {
+  Connection connection = sibling.OpenSibling(
+      lock == SyncLock::kSlotCreation ? Connection::Mode::kReplication : Connection::Mode::kSql);
+  AcquireLock(connection, schema, lock, owner);
+  return connection;
+}
+
 // Returns the LSN at which the slot starts. `reader` gets a transaction with the snapshot there.
-Lsn CreateSlot(const SyncOptions& options, Connection& reader) {
-  Connection replication(options.database, Connection::Mode::kReplication);
-  const SqlRows slot = replication.Execute(fmt::format(
-      "CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'export')", options.GetObjectName()));
+Lsn CreateSlot(const std::string& name, const SyncOwner& owner, Connection& reader) {
+  Connection replication = OpenFencedSession(reader, name, SyncLock::kSlotCreation, owner);
+  const SqlRows slot = replication.Execute(
+      fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'export')", name));
   reader.Execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
   reader.Execute(fmt::format("SET TRANSACTION SNAPSHOT '{}'", slot.GetText(0, 2)));
   return ParseLsn(slot.GetText(0, 1));
@@ -46,42 +53,94 @@ SourceTable DescribeFollowedTable(Connection& connection, const SyncOptions& opt
   throw TransientError(fmt::format("waiting for the table's replacement: {}", error.what()));
 }
 
+// A migration may also drop the primary key, and add another one later.
+SourceTable DescribeResolvedTable(Connection& connection, SyncOptions& options,
+                                  bool is_running) try {
+  if (!is_running) options.table = ResolveTableName(connection, options);
+  return DescribeFollowedTable(connection, options, is_running);
+} catch (const ReplicaIdentityError& error) {
+  if (!is_running) throw;
+  throw TransientError(error.what());
+}
+
+bool HasMappedLinkKeys(Connection& connection, const std::string& schema) {
+  return connection.Execute(fmt::format("SELECT FROM {}.link_keys LIMIT 1", schema)).GetRowCount() >
+         0;
+}
+
+// A line of the history is "TIMELINE<tab>END_LSN<tab>REASON", and the last one is the parent's.
+// Returns nullopt if the server lacks the history file.
+std::optional<Lsn> ReadTimelineStart(Connection& connection) {
+  if (connection.server().timeline == 1) return Lsn(0);
+  Connection replication = connection.OpenSibling(Connection::Mode::kReplication);
+  std::string history;
+  try {
+    history = replication.Execute(fmt::format("TIMELINE_HISTORY {}", connection.server().timeline))
+                  .GetText(0, 1);
+  } catch (const TransientError&) {
+    return std::nullopt;
+  }
+  const SqlRows lsns = connection.Execute(
+      R"(SELECT max(line[1]::pg_lsn) FROM regexp_matches($1, '^\d+\t(\S+)', 'gn') AS line)",
+      {history});
+  return ParseLsn(lsns.GetText(0, 0));
+}
+
 }  // namespace
 
-TableFollower::TableFollower(SyncOptions& options, std::string& owner)
+TableFollower::TableFollower(SyncOptions& options, ConnectorProgress& progress)
     : options_(options),
+      progress_(progress),
       schema_(options.GetObjectName()),
       connection_(options.database),
-      table_(DescribeFollowedTable(connection_, options, !owner.empty())),
-      writer_(options) {
-  ValidateServer();
-  if (owner.empty()) {
-    // A process with wrong flags or privileges must not stop a running connector.
-    const Connection replication_check(options.database, Connection::Mode::kReplication);
-    state_ = FindState(connection_, schema_).value_or(SyncState());
-    ValidateSource(state_, writer_.ReadStoredOffset());
-    owner = TakeOwnership(connection_, schema_);
+      table_(DescribeResolvedTable(connection_, options, progress.owner.has_value())),
+      validator_(connection_, options, table_) {
+  validator_.ValidateServer();
+  if (!progress.owner) {
+    validator_.ValidateTakeover();
+    progress.owner = TakeOwnership(connection_, schema_);
   }
-  AcquireLock(connection_, schema_, SyncLock::kLinks, owner);
+  RenewOwnership(connection_, schema_, *progress.owner);
 }
 
 void TableFollower::Run() {
-  writer_.OpenSource();
   state_ = ReadState(connection_, schema_);
-  ValidateSource(state_, writer_.offset());
+  writer_.emplace(options_, connection_.server(), state_.schema_id);
+  if (progress_.mirror_target.GetTarget() != GetMirrorTarget()) {
+    progress_.mirror_target.SetTarget(std::nullopt);
+  }
+  validator_.ValidateOffset(state_, writer_->offset(), writer_->GetClusterId());
+  validator_.ValidateHistory(state_, writer_->offset(), progress_.has_followed);
+  validator_.ValidateLinkIdRange(state_, ServiceClient(options_.client).ListSources());
+  progress_.has_followed = true;
+  has_lost_transactions_ = HasLostTransactions(state_, writer_->offset());
+  const std::optional<SyncOffset> offset = SyncOffset::Parse(writer_->offset());
+  if (offset && offset->link_ids == SyncOffset().link_ids && !has_lost_transactions_) {
+    writer_->SetLinkIdRange(ReadRegisteredIdRange(connection_, schema_));
+  }
   connection_.Execute(
       "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots "
       "WHERE slot_name = $1",
       {schema_});
-  outbox_.emplace(connection_, options_, state_, writer_);
+  outbox_.emplace(connection_, options_, state_, *writer_);
   const auto& key_types = table_.format.key_types;
-  if (IsMapped(key_types[kLinkKey])) link_mapping_.emplace(options_, KeyMapping::Subject::kLinks);
-  if (IsMapped(key_types[kSiteAKey])) site_mapping_.emplace(options_, KeyMapping::Subject::kSites);
+  if (IsMapped(key_types[kLinkKey])) {
+    if (state_.copy_number == 0 && !HasMappedLinkKeys(connection_, schema_) &&
+        HasLinksOfFormat1(connection_, options_, table_)) {
+      connection_.Execute(fmt::format("UPDATE {}.state SET format_version = 1", schema_));
+      state_.format_version = 1;
+    }
+    link_mapping_.emplace(connection_, options_, state_, KeyMapping::Subject::kLinks);
+  }
+  if (IsMapped(key_types[kSiteAKey])) {
+    site_mapping_.emplace(connection_, options_, state_, KeyMapping::Subject::kSites);
+  }
 
   const std::optional<std::string> copy_reason = TryResume();
   if (copy_reason && state_.copy_number > 0) LogRecovery(*copy_reason, "copying the table again");
   if (copy_reason) PrepareCopy();
-  registry_.emplace(connection_, schema_, table_, state_.copy_number, *outbox_);
+  registry_.emplace(connection_, schema_, table_, std::max<uint64_t>(state_.copy_number, 1),
+                    *outbox_);
   try {
     if (copy_reason) CopyTable();
     FollowChanges();
@@ -90,7 +149,7 @@ void TableFollower::Run() {
   } catch (const std::runtime_error&) {
     // The earlier transactions are valid, and a schema change may explain the error.
     AwaitStoredBatch();
-    writer_.AwaitWrite();
+    writer_->AwaitWrite();
     connection_.Execute("ROLLBACK");
     CheckFingerprint();
     // The slot of an incomplete copy would only retain the log.
@@ -99,72 +158,39 @@ void TableFollower::Run() {
   }
 }
 
-void TableFollower::ValidateServer() {
-  const SqlRows rows = connection_.Execute(R"(
-      SELECT current_setting('wal_level'), EXISTS (
-        SELECT FROM pg_replication_slots
-        WHERE slot_name = $1 AND database IS DISTINCT FROM current_database()),
-        pg_is_in_recovery())",
-                                           {schema_});
-  if (rows.GetText(0, 0) != "logical") {
-    throw InputError(fmt::format(
-        "wal_level is {}; run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL",
-        rows.GetText(0, 0)));
-  }
-  if (rows.GetBool(0, 1)) {
-    throw InputError(fmt::format(
-        "the replication slot {} belongs to another database; pass another --source", schema_));
-  }
-  if (rows.GetBool(0, 2)) throw TransientError("PostgreSQL is a standby, and not the primary");
-}
-
-void TableFollower::ValidateSource(const SyncState& state, const std::string& offset_text) {
-  const auto reject = [&](std::string_view problem) {
-    throw InputError(fmt::format("--source {} {}", options_.source, problem));
-  };
-  const std::optional<SyncOffset> offset = SyncOffset::Parse(offset_text);
-  if (!offset_text.empty() && (!offset || offset->schema_id != state.schema_id)) {
-    reject(fmt::format(
-        "has stored links from another database or feed, or the schema {} was dropped; "
-        "synchronize into an empty cluster, or pass another --source to keep those links",
-        schema_));
-  }
-  if (options_.forces_copy) return;
-  if (state.copy_number > 0 && state.database_id != ReadDatabaseId(connection_)) {
-    reject(
-        "has followed another database, of which this one is a copy; if this one replaces it, run "
-        "this command once with --recopy");
-  }
-  if (!offset && !state.base_offset.empty()) {
-    reject(
-        "has no offset in this cluster, so the service is behind the replication slot; if "
-        "--endpoints is right, run this command once with --recopy");
-  }
-  if (state.copy_number > 0 && state.configuration != FormatConfiguration()) {
-    reject(fmt::format("follows {}; pass another --source, or --recopy to replace those links",
-                       state.configuration));
-  }
-}
-
 std::optional<std::string> TableFollower::TryResume() {
-  const std::optional<SyncOffset> offset = SyncOffset::Parse(writer_.offset());
-  if (offset && offset->chunk_number > state_.last_chunk_number) {
-    std::string problem = fmt::format(
-        "the database has lost transactions before LSN {} that the service has stored, and a copy "
-        "cannot remove the links that they have inserted",
-        FormatLsn(offset->lsn));
-    if (options_.forces_copy) return problem;
-    throw InputError(problem +
-                     "; synchronize into an empty cluster, or pass --recopy to keep them");
-  }
+  if (has_lost_transactions_)
+    return "the database has lost transactions that the service has stored";
   if (options_.forces_copy) return "--recopy is set";
+  if (progress_.copy_reason) return progress_.copy_reason;
   if (state_.fingerprint.empty()) return "the last copy was interrupted";
-  if (!outbox_->Resume()) return "the service has lost writes, and is behind the replication slot";
-  writer_.AwaitWrite();
+  if (!IsOnFollowedTimeline()) {
+    return fmt::format("the database has failed over to timeline {}",
+                       connection_.server().timeline);
+  }
+  connection_.Execute(
+      fmt::format("UPDATE {}.state SET timeline = {}", schema_, connection_.server().timeline));
+  // The end of a session also ends its commit's wait for the standbys.
+  outbox_->AwaitSynchronousStandbys();
+  if (!outbox_->Resume()) {
+    return "the service has lost writes or lacks a part of the last copy, and is behind the "
+           "replication slot";
+  }
+  writer_->AwaitWrite();
   if (state_.fingerprint != ReadSchemaFingerprint(connection_, options_)) {
     return "the table's columns, its partitions or its publication have changed";
   }
-  return FindSlotProblem(SyncOffset::Parse(writer_.offset())->lsn);
+  CheckDescription();
+  return FindSlotProblem(SyncOffset::Parse(writer_->offset())->lsn);
+}
+
+// A slot with the connector's name may be older than the failover, or may have been created since.
+// Its LSN cannot show that, because the offset's LSN may lie beyond the end of the old timeline.
+bool TableFollower::IsOnFollowedTimeline() {
+  if (state_.timeline != 0) return state_.timeline == connection_.server().timeline;
+  // The state of release 0.2.0 has no timeline.
+  const std::optional<Lsn> start_lsn = ReadTimelineStart(connection_);
+  return start_lsn && *start_lsn < state_.end_lsn;
 }
 
 // START_REPLICATION silently skips to the slot's confirmed LSN.
@@ -182,11 +208,26 @@ std::optional<std::string> TableFollower::FindSlotProblem(Lsn lsn) {
   return std::nullopt;
 }
 
+void TableFollower::CountSlotInvalidation() {
+  const SqlRows slots = connection_.Execute(
+      "SELECT current_setting('max_slot_wal_keep_size') FROM pg_replication_slots "
+      "WHERE slot_name = $1 AND wal_status = 'lost'",
+      {schema_});
+  if (slots.GetRowCount() == 0) return;
+  if (++progress_.slot_invalidation_count < kMaxSlotInvalidationCount) return;
+  throw InputError(fmt::format(
+      "PostgreSQL has invalidated the replication slot {} times before the connector caught up; "
+      "raise max_slot_wal_keep_size, which is {}, above the write-ahead log that the server writes "
+      "during one copy of the table",
+      kMaxSlotInvalidationCount, slots.GetText(0, 0)));
+}
+
 // A column list would omit large columns, but makes the user's UPDATE statements fail once the
 // replica identity is FULL. Publishing through the root would omit the TRUNCATE of a partition.
 // The publication lists the partitions, so that PostgreSQL refuses to make one unlogged, and omits
 // the rows of one that is created and dropped between two checks of the fingerprint.
 void TableFollower::PrepareCopy() {
+  CountSlotInvalidation();
   std::string sql = fmt::format(
       "BEGIN; UPDATE {0}.state SET fingerprint = ''; DROP PUBLICATION IF EXISTS {0}; "
       "CREATE PUBLICATION {0}",
@@ -209,56 +250,92 @@ void TableFollower::PrepareCopy() {
   CheckDescription();
   connection_.Execute("COMMIT");
   DropSlot(connection_, schema_);
-  ++state_.copy_number;
+  progress_.copy_reason.reset();
+}
+
+// New keys cause nearly all log of a copy. A slot would retain that log, and then decode it.
+void TableFollower::RecordRowsWithoutSlot() {
+  LogProgress("recording the keys of {}", table_.name);
+  Connection reader =
+      OpenFencedSession(connection_, schema_, SyncLock::kCopyReader, *progress_.owner);
+  reader.Execute("BEGIN READ ONLY");
+  ReadAllRows(reader, table_, [&](ChangeBatch batch) {
+    SubmitBatch(std::move(batch),
+                [this](const ChangeBatch& rows) { registry_->RecordRows(rows.changes); });
+  });
+  AwaitStoredBatch();
+  reader.Execute("COMMIT");
+  // Otherwise autovacuum or the next read would write log for each new page.
+  connection_.Execute(fmt::format("VACUUM {0}.links, {0}.link_keys, {0}.site_keys", schema_));
 }
 
 void TableFollower::CopyTable() {
+  if (state_.configuration != FormatConfiguration(table_)) RecordRowsWithoutSlot();
+  outbox_->BeginCopy();
+  registry_->BeginCopy();
   LogProgress("creating the replication slot {}, which waits for open transactions", schema_);
   const std::string storage_fingerprint = ReadStorageFingerprint(connection_, table_);
-  Connection reader(options_.database);
-  const Lsn lsn = CreateSlot(options_, reader);
+  Connection reader =
+      OpenFencedSession(connection_, schema_, SyncLock::kCopyReader, *progress_.owner);
+  const Lsn lsn = CreateSlot(schema_, *progress_.owner, reader);
   LogProgress("copying {} at LSN {}", table_.name, FormatLsn(lsn));
   uint64_t row_count = 0;
-  outbox_->Begin();
   ReadAllRows(reader, table_, [&](ChangeBatch batch) {
     row_count += batch.changes.size();
-    SubmitBatch(std::move(batch));
+    SubmitBatch(std::move(batch),
+                [this](const ChangeBatch& rows) { registry_->CopyRows(rows.changes); });
   });
   AwaitStoredBatch();
   if (ReadStorageFingerprint(connection_, table_) != storage_fingerprint) {
     throw TransientError("the table was truncated or rewritten after the snapshot of its copy");
   }
   reader.Execute("COMMIT");
+  reader.Close();
+  if (const auto problem = FindSlotProblem(lsn)) throw TransientError(*problem);
+  if (has_lost_transactions_) {
+    RecordLostLinks(connection_, options_, SyncOffset::Parse(writer_->offset()).value());
+  }
+  outbox_->Begin();
   registry_->FinishCopy();
   CheckFingerprint();
-  connection_.Execute(fmt::format("UPDATE {}.state SET database_id = $1, configuration = $2, "
-                                  "fingerprint = $3, copy_number = {}",
-                                  schema_, state_.copy_number),
-                      {ReadDatabaseId(connection_), FormatConfiguration(), state_.fingerprint});
+  connection_.Execute(
+      fmt::format("UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3, "
+                  "copy_number = greatest(copy_number, 1), timeline = {}, cluster_id = {}",
+                  schema_, connection_.server().timeline,
+                  static_cast<int64_t>(writer_->GetClusterId())),
+      {ReadDatabaseId(connection_), FormatConfiguration(table_), state_.fingerprint});
   outbox_->Commit(lsn);
-  writer_.AwaitWrite();
   options_.forces_copy = false;
+  outbox_->SendLastTransaction();
+  writer_->AwaitWrite();
   LogProgress("copied {} rows", row_count);
 }
 
 void TableFollower::FollowChanges() {
-  const Lsn lsn = SyncOffset::Parse(writer_.offset())->lsn;
+  const Lsn lsn = SyncOffset::Parse(writer_->offset())->lsn;
   // The table had no changes between the outbox's last transaction and `lsn`. A database that has
   // been restored to a point in that range may have new ones there.
-  const SqlRows start =
-      connection_.Execute(fmt::format("SELECT greatest(end_lsn, confirmed_flush_lsn) FROM {}.state "
-                                      "LEFT JOIN pg_replication_slots ON slot_name = $1",
-                                      schema_),
-                          {schema_});
-  writer_.durable_lsn() = ParseLsn(start.GetText(0, 0));
-  ReplicationStream stream(options_, table_, writer_.durable_lsn());
+  const SqlRows start = connection_.Execute(
+      fmt::format("SELECT greatest(end_lsn, confirmed_flush_lsn), pg_current_wal_flush_lsn() "
+                  "FROM {}.state LEFT JOIN pg_replication_slots ON slot_name = $1",
+                  schema_),
+      {schema_});
+  writer_->durable_lsn() = ParseLsn(start.GetText(0, 0));
+  const Lsn backlog_end_lsn = ParseLsn(start.GetText(0, 1));
+  ReplicationStream stream(connection_, options_, table_, writer_->durable_lsn());
   // No other session can advance the slot from now on.
   if (const auto problem = FindSlotProblem(lsn)) throw TransientError(*problem);
+  progress_.mirror_target.SetTarget(GetMirrorTarget());
   LogProgress("following {} from LSN {}", table_.name, FormatLsn(lsn));
-  for (;;) SubmitBatch(stream.ReadBatch(kIdleInterval));
+  for (;;) {
+    SubmitBatch(stream.ReadBatch(kIdleInterval),
+                std::bind_front(&TableFollower::StoreChanges, this));
+    if (writer_->durable_lsn().load() >= backlog_end_lsn) progress_.slot_invalidation_count = 0;
+  }
 }
 
-void TableFollower::SubmitBatch(ChangeBatch batch) {
+void TableFollower::SubmitBatch(ChangeBatch batch,
+                                const std::function<void(const ChangeBatch&)>& store) {
   std::future<void> mapped_sites;
   if (site_mapping_) {
     mapped_sites = std::async(std::launch::async, [&] { site_mapping_->AssignIds(batch); });
@@ -266,21 +343,22 @@ void TableFollower::SubmitBatch(ChangeBatch batch) {
   if (link_mapping_) link_mapping_->AssignIds(batch);
   if (site_mapping_) mapped_sites.get();
   AwaitStoredBatch();
-  if (batch.changes.empty()) return StoreBatch(batch);
-  stored_batch_ =
-      std::async(std::launch::async, &TableFollower::StoreBatch, this, std::move(batch));
+  if (batch.changes.empty()) return store(batch);
+  stored_batch_ = std::async(std::launch::async, store, std::move(batch));
 }
 
-void TableFollower::StoreBatch(const ChangeBatch& batch) {
+void TableFollower::StoreChanges(const ChangeBatch& batch) {
   if (!batch.changes.empty()) outbox_->Begin();
   registry_->ApplyChanges(batch.changes);
   if (!batch.end_lsn) return;
-  registry_->RejectDuplicateKeys();
+  registry_->EndTransaction();
   CheckFingerprint();
-  if (outbox_->is_open()) return outbox_->Commit(*batch.end_lsn);
-  SyncOffset offset = *SyncOffset::Parse(writer_.offset());
-  offset.lsn = *batch.end_lsn;
-  writer_.StartWrite({}, offset, true);
+  if (outbox_->is_open()) {
+    outbox_->Commit(*batch.end_lsn);
+    return outbox_->SendLastTransaction();
+  }
+  outbox_->AwaitSynchronousStandbys();
+  writer_->StartWrite({}, SyncOffset::Parse(writer_->offset())->chunk_number, *batch.end_lsn, true);
 }
 
 void TableFollower::AwaitStoredBatch() {
@@ -289,7 +367,7 @@ void TableFollower::AwaitStoredBatch() {
 
 void TableFollower::CheckDescription() {
   if (DescribeFollowedTable(connection_, options_, /*is_running=*/true) == table_) return;
-  throw TransientError(fmt::format("{} was altered before its copy", table_.name));
+  throw TransientError(fmt::format("{} was altered while the connector started", table_.name));
 }
 
 void TableFollower::CheckFingerprint() {
@@ -297,9 +375,8 @@ void TableFollower::CheckFingerprint() {
   throw TransientError(fmt::format("the definition of {} has changed", table_.name));
 }
 
-std::string TableFollower::FormatConfiguration() const {
-  return fmt::format("{} ({})", table_.name,
-                     fmt::join(options_.columns | std::views::transform(QuoteIdentifier), ", "));
+MirrorTarget TableFollower::GetMirrorTarget() const {
+  return {connection_.server(), writer_->GetClusterId(), table_.format};
 }
 
 }  // namespace spantree::postgres

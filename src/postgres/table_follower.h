@@ -8,40 +8,57 @@
 
 #include "postgres/key_mapping.h"
 #include "postgres/link_registry.h"
+#include "postgres/mirror_target.h"
+#include "postgres/source_validation.h"
 
 namespace spantree::postgres {
 
+// What the process keeps when it reconnects.
+struct ConnectorProgress {
+  std::optional<SyncOwner> owner;          // Set once the flags have been validated.
+  bool has_followed = false;               // The database and the cluster have been in one history.
+  std::optional<std::string> copy_reason;  // Of a CopyRequiredError.
+  int slot_invalidation_count = 0;         // Since the stream has last caught up.
+  SharedMirrorTarget mirror_target;
+};
+
 class TableFollower {
  public:
-  // Validates the configuration, then fences all predecessors. Sets `owner` if it is empty.
-  TableFollower(SyncOptions& options, std::string& owner);
+  // Validates the configuration, then fences all predecessors. The first time, it adds the schema
+  // to `options.table`.
+  TableFollower(SyncOptions& options, ConnectorProgress& progress);
 
-  // Clears `options.forces_copy` once that copy is complete.
+  // Clears `options.forces_copy` once that copy is in the outbox.
   [[noreturn]] void Run();
 
  private:
-  void ValidateServer();
-  void ValidateSource(const SyncState& state, const std::string& offset_text);
   // Completes the last transaction. Returns why the stream cannot continue after it, if it cannot.
   std::optional<std::string> TryResume();
   std::optional<std::string> FindSlotProblem(Lsn lsn);
+  bool IsOnFollowedTimeline();
+  void CountSlotInvalidation();
   void PrepareCopy();
+  void RecordRowsWithoutSlot();
   void CopyTable();
   [[noreturn]] void FollowChanges();
-  void SubmitBatch(ChangeBatch batch);
-  void StoreBatch(const ChangeBatch& batch);
+  // Maps the keys, and then calls `store` in the background, after the previous batch's call.
+  void SubmitBatch(ChangeBatch batch, const std::function<void(const ChangeBatch&)>& store);
+  void StoreChanges(const ChangeBatch& batch);
   void AwaitStoredBatch();
   // Both throw TransientError if the table's definition has changed.
   void CheckDescription();
   void CheckFingerprint();
-  std::string FormatConfiguration() const;
+  MirrorTarget GetMirrorTarget() const;
 
   SyncOptions& options_;
+  ConnectorProgress& progress_;
   std::string schema_;
   Connection connection_;
   SourceTable table_;
-  ServiceWriter writer_;
+  SourceValidator validator_;
   SyncState state_;
+  std::optional<ServiceWriter> writer_;
+  bool has_lost_transactions_ = false;
   std::optional<Outbox> outbox_;
   std::optional<LinkRegistry> registry_;
   std::optional<KeyMapping> link_mapping_;

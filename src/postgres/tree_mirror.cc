@@ -1,9 +1,9 @@
 #include "postgres/tree_mirror.h"
 
+#include <thread>
+
 #include "postgres/service_client.h"
-#include "postgres/source_table.h"
 #include "postgres/sync_log.h"
-#include "postgres/sync_state.h"
 #include "postgres/tree_table.h"
 
 namespace spantree::postgres {
@@ -12,27 +12,17 @@ namespace {
 // The epochs that arrive within this time share a transaction.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(100);
 
-// TableFollower decides whether an unsuitable table ends the process.
-RowFormat ReadRowFormat(Connection& connection, const SyncOptions& options) try {
-  return DescribeTable(connection, options).format;
-} catch (const std::runtime_error& error) {
-  throw TransientError(error.what());
+bool IsInHistory(ServiceClient& service, const TreeVersion& tree) {
+  return tree.cluster_id == service.GetClusterId() && tree.version <= service.ReadVersion() &&
+         RunUntilComplete<QueryResults>(service.io_context, [&](const auto& callback) {
+           service.client.AnswerQueries({TotalQuery{}}, {.min_version = tree.version}, callback);
+         });
 }
 
-// Also makes the client learn the cluster's id.
-bool IsInHistory(ServiceClient& service, const std::optional<TreeVersion>& tree) {
-  const auto read_total = [&](std::optional<Version> min_version) {
-    return RunUntilComplete<QueryResults>(service.io_context, [&](const auto& callback) {
-      service.client.AnswerQueries({TotalQuery{}}, {.min_version = min_version}, callback);
-    });
-  };
-  const Version current_version = GetValueOrThrow(read_total(std::nullopt)).version;
-  return tree && tree->cluster_id == service.client.GetFirstClusterId() &&
-         tree->version <= current_version && read_total(tree->version);
-}
-
-TreeVersion ExportTree(ServiceClient& service, TreeTable& table) {
-  TreeVersion tree{.cluster_id = service.client.GetFirstClusterId().value_or(0)};
+// Returns nullopt if `is_current` is false afterwards. The transaction then remains open.
+std::optional<TreeVersion> ExportTree(ServiceClient& service, TreeTable& table,
+                                      const std::function<bool()>& is_current) {
+  TreeVersion tree{.cluster_id = service.GetClusterId()};
   table.BeginReplacement();
   const auto add_links = [&](std::span<const Link> links) {
     for (const Link& link : links) tree.total_cost.Add(link.cost);
@@ -40,6 +30,7 @@ TreeVersion ExportTree(ServiceClient& service, TreeTable& table) {
   };
   tree.version = service.Await<Version>(
       [&](const auto& callback) { service.client.Export(add_links, callback); });
+  if (!is_current()) return std::nullopt;
   table.CommitReplacement(tree);
   LogProgress("wrote the tree at version {} to --tree-table", tree.version);
   return tree;
@@ -67,24 +58,33 @@ std::optional<Error> WatchTree(ServiceClient& service, TreeTable& table, TreeVer
     service.io_context.run_for(kBatchInterval);
     if (!is_current()) return std::nullopt;
     if (tree.version != stored_version) table.ApplyChanges(std::exchange(changes, {}), tree);
+    table.ResolveKeys();
   }
   return error;
 }
 
 }  // namespace
 
-void MirrorTree(const SyncOptions& options, const std::string& owner) {
-  const std::string schema = options.GetObjectName();
+void MirrorTree(const SyncOptions& options, const SyncOwner& owner,
+                const SharedMirrorTarget& shared_target) {
+  std::optional<MirrorTarget> target;
+  while (!(target = shared_target.GetTarget())) std::this_thread::sleep_for(kBatchInterval);
+  const auto is_current = [&] { return shared_target.GetTarget() == target; };
   Connection connection(options.database);
-  AcquireLock(connection, schema, SyncLock::kTreeTable, owner);
-  const uint64_t copy_number = ReadState(connection, schema).copy_number;
-  const auto is_current = [&] { return ReadState(connection, schema).copy_number == copy_number; };
+  if (connection.server() != target->server) {
+    throw TransientError("PostgreSQL has restarted or failed over");
+  }
+  AcquireLock(connection, options.GetObjectName(), SyncLock::kTreeTable, owner);
   TreeTable table(connection, options);
-  std::optional<TreeVersion> tree = table.Open(ReadRowFormat(connection, options));
-  for (;; tree.reset()) {
+  for (std::optional<TreeVersion> tree = table.Open(target->format);; tree.reset()) {
     // A new client has no version floor, which a recovery may have lost.
     ServiceClient service(options.client);
-    if (!IsInHistory(service, tree)) tree = ExportTree(service, table);
+    service.ReadVersion();
+    if (service.GetClusterId() != target->cluster_id) {
+      throw TransientError("--endpoints lead to another cluster than before");
+    }
+    if (!tree || !IsInHistory(service, *tree)) tree = ExportTree(service, table, is_current);
+    if (!tree) return;
     const std::optional<Error> error = WatchTree(service, table, *tree, is_current);
     if (!error) return;
     if (error->code != wire::HISTORY_TRUNCATED) ThrowServiceError(*error);

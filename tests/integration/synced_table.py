@@ -1,11 +1,13 @@
 """A table in PostgreSQL, a cluster, and the connectors between them."""
 
+import csv
+import io
 import subprocess
 from decimal import Decimal
 from pathlib import Path
 from typing import Callable
 
-from cluster_processes import wait_until
+from cluster_processes import BINARY, wait_until
 from graph_model import ExpectedTree, GraphModel, Link, format_cost
 from postgres_processes import Connector, PostgresServer
 from verified_cluster import VerifiedCluster
@@ -35,13 +37,18 @@ class SyncedTable:
         self.rows_query = "SELECT link_id, site_a, site_b, cost FROM links"
         self.version_table = "tree_version"
         self.has_mapped_keys = False
-        self.execute_sql = server.execute_sql
+        self.binary = BINARY
+
+    def execute_sql(self, sql: str, database: str = "postgres") -> list[dict[str, str]]:
+        return self.server.execute_sql(sql, database)
 
     def start_connector(self, *arguments: object, **flags: str) -> Connector:
         flags = {f"--{name.replace('_', '-')}": value for name, value in flags.items()}
         flags = {"--endpoints": ",".join(self.cluster.endpoints), **self.flags, **flags}
         log_path = self.directory / f"connector-{len(self.connectors)}.log"
-        self.connectors.append(Connector(log_path, [*sum(flags.items(), ()), *arguments]))
+        self.connectors.append(
+            Connector(log_path, [*sum(flags.items(), ()), *arguments], self.binary)
+        )
         return self.connectors[-1]
 
     def start_connector_during_alter_table(self, actions: str) -> Connector:
@@ -60,6 +67,17 @@ class SyncedTable:
             print("COMMIT;", file=session.stdin)
         return connector
 
+    def remove_connector(self) -> None:
+        """Follows the steps in docs/postgres.md."""
+        self.connectors[-1].kill()
+        query = """SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+            WHERE NOT active"""
+        wait_until(lambda: self.execute_sql(query), "the slot is dropped")
+        self.execute_sql(
+            "DROP PUBLICATION spantree_postgres; DROP SCHEMA spantree_postgres CASCADE"
+        )
+        self.cluster.run_json_command("sources", "delete", "postgres")
+
     def wait_until(self, condition: Callable[[], bool], description: str) -> None:
         def check_condition() -> bool:
             assert any(connector.process.poll() is None for connector in self.connectors)
@@ -72,7 +90,7 @@ class SyncedTable:
         lsn = self.server.query_value("SELECT pg_current_wal_lsn()")
         query = f"""
             SELECT count(*) FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
-            WHERE confirmed_flush_lsn >= '{lsn}' AND flush_lsn >= '{lsn}'"""
+            WHERE confirmed_flush_lsn >= '{lsn}' AND write_lsn >= '{lsn}'"""
         self.wait_until(lambda: self.server.query_value(query) == "1", f"the slot confirms {lsn}")
 
     def read_version(self) -> int:
@@ -87,6 +105,12 @@ class SyncedTable:
         request = {"links": [{"link_id": link_id} for link_id in link_ids]}
         results = self.cluster.client.fetch_json("/v1/link-queries", request)["results"]
         return {result["link"]["link_id"]: result["link"] for result in results if result["link"]}
+
+    def export_links(self) -> dict[str, Link]:
+        """Unlike read_service_links, it also finds the links whose keys the database has lost."""
+        result = self.cluster.run_client_command("export", "--graph")
+        assert result.returncode == 0, result.stderr
+        return {link["link_id"]: link for link in csv.DictReader(io.StringIO(result.stdout))}
 
     def read_table_links(self, query: str) -> dict[str, Link]:
         """Returns the rows that have a cost, with the service's ids instead of their keys."""

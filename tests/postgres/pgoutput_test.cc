@@ -14,6 +14,11 @@ Message DecodeAs(std::string_view bytes) {
   return std::get<Message>(DecodeReplicationMessage(bytes));
 }
 
+TEST(PgoutputTest, BeginHasTheTransactionId) {
+  const std::string body = EncodeInteger(100, 8) + "12345678" + EncodeInteger(0xfffffffe, 4);
+  EXPECT_EQ(DecodeAs<BeginMessage>(EncodeLogData('B', body)).transaction_id, 0xfffffffe);
+}
+
 TEST(PgoutputTest, CommitHasTheLsnAfterItsRecord) {
   const std::string body = '\0' + EncodeInteger(100, 8) + EncodeInteger(148, 8) + "12345678";
   EXPECT_EQ(DecodeAs<CommitMessage>(EncodeLogData('C', body)).end_lsn, Lsn(148));
@@ -57,9 +62,9 @@ TEST(PgoutputTest, RejectsMalformedMessages) {
 }
 
 TEST(PgoutputTest, StatusUpdateCountsTimeFromTheYear2000) {
-  const std::string lsn = EncodeInteger(77, 8);
-  EXPECT_EQ(EncodeStatusUpdate(Lsn(77), 946'684'800'000'009),
-            'r' + lsn + lsn + lsn + EncodeInteger(9, 8) + '\1');
+  const std::string lsns = EncodeInteger(77, 8) + EncodeInteger(76, 8) + EncodeInteger(75, 8);
+  EXPECT_EQ(EncodeStatusUpdate({Lsn(77), Lsn(76), Lsn(75)}, 946'684'800'000'009),
+            'r' + lsns + EncodeInteger(9, 8) + '\1');
 }
 
 TEST(PgoutputTest, ParsesAndFormatsLsns) {
