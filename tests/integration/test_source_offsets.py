@@ -170,6 +170,9 @@ def test_python_writer_and_commands(start_cluster):
                 source.store_offset(offset + " ")
             with pytest.raises(ValueError, match="need a link_id"):
                 source.put_links([(1, 2, 5)], offset="a")
+            with pytest.raises(spantree.WriteError, match="call open_source again"):
+                source.store_offset("b")
+        with client.open_source("db:links") as source:
             with pytest.raises(spantree.WriteError, match="invalid_argument"):
                 source.apply_updates([Put(2, "St John's", "St John’s", 1)], offset="a")
             with pytest.raises(spantree.WriteError, match="call open_source again"):

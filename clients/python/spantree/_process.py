@@ -3,6 +3,7 @@
 import _thread
 import os
 import queue
+import sys
 import threading
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
@@ -32,6 +33,8 @@ def get_process_key() -> tuple[int, int]:
 
 def start_thread(thread: threading.Thread) -> None:
     """A KeyboardInterrupt inside Thread.start can corrupt its lock, so another thread calls it."""
+    if sys.is_finalizing():  # Before Python 3.12, the thread would never run.
+        raise RuntimeError("cannot start a thread at interpreter shutdown")
     if threading.current_thread() is not threading.main_thread():
         return thread.start()
     errors = queue.SimpleQueue[RuntimeError | None]()

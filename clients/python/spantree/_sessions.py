@@ -6,6 +6,7 @@ prevents it from applying later, so each write first closes such sessions.
 
 import json
 import multiprocessing.util
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -135,7 +136,6 @@ class SessionPool:
     def send_write(self, parameters: str, body: bytes, state: RetryState) -> range:
         """Returns the versions. Only outcome_unknown or LostVersionError may follow an effect."""
         with _report_as_not_applied():
-            self._close_abandoned_sessions(state)
             session = self._take_session(state)
         is_new = session.next_sequence == 1
         try:
@@ -151,6 +151,8 @@ class SessionPool:
         self, session: Session, parameters: str, body: bytes, state: RetryState
     ) -> range:
         """Like send_write. After an error, `session` cannot be used again."""
+        with _report_as_not_applied():
+            self._close_abandoned_sessions(state)
         position = f"session={session.session_id}&sequence={session.next_sequence}"
         request = Request("POST", f"/v1/updates?{position}&{parameters}", body)
         state.may_be_applied = False
@@ -188,8 +190,9 @@ class SessionPool:
                 response = self._transport.send_request(Request("POST", target, b""), state)
             yield session, response
         finally:
-            # The exit of a forked child must not end its parent's session.
-            if process_key == get_process_key():
+            # The exit of a forked child must not end its parent's session. A finalizing interpreter
+            # has stopped the threads that a request needs, so the session then expires.
+            if process_key == get_process_key() and not sys.is_finalizing():
                 with suppress(SpantreeError):
                     _close_session(self._transport, session.session_id)
                     self._unacknowledged.remove_session(session.session_id)

@@ -1,8 +1,8 @@
 """Writes that store the offset of their feed (docs/updates.md)."""
 
 import threading
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 from urllib.parse import quote
 
@@ -42,7 +42,8 @@ def _check_offset(offset: object) -> None:
 class SourceWriter:
     """The only writer of a source. Threads may share it, but processes may not.
 
-    After a WriteError, every later write fails too: open the source again to learn what is stored.
+    After any exception from apply_updates or put_links, also a ValueError, or a WriteError from
+    store_offset, every later write fails too: open the source again to learn what is stored.
     The code session_expired means that another writer has opened the source, or that this one has
     stored nothing for the cluster's session timeout.
 
@@ -65,6 +66,7 @@ class SourceWriter:
         )
         self.name, self.offset, self.updates_after_offset = decode_source(fields)
         self._can_write = True
+        self._has_refused_input = False
 
     def __enter__(self) -> "SourceWriter":
         return self
@@ -87,7 +89,8 @@ class SourceWriter:
         atomic: bool = False,
     ) -> model.WriteResult:
         """Like Client.apply_updates. The last request also stores `offset`, unless that is None."""
-        rows = EncodedUpdates(updates, columns or {}, None, atomic)
+        with self._prepare_write(offset):
+            rows = EncodedUpdates(updates, columns or {}, None, atomic)
         return self._run_write(
             lambda: self._writer.write_rows(
                 rows.objects,
@@ -109,9 +112,10 @@ class SourceWriter:
         atomic: bool = False,
     ) -> model.WriteResult:
         """Like Client.put_links, with its bulk path, for links with ids. See apply_updates."""
-        rows = EncodedUpdates(links, columns or {}, 1, atomic)
-        if rows.numbered_count:
-            raise ValueError("the links of a source need a link_id")
+        with self._prepare_write(offset):
+            rows = EncodedUpdates(links, columns or {}, 1, atomic)
+            if rows.numbered_count:
+                raise ValueError("the links of a source need a link_id")
         return self._run_write(
             lambda: self._writer.write_puts(rows, self._literal_names, self._session, offset),
             offset,
@@ -122,16 +126,25 @@ class SourceWriter:
         _check_offset(offset)
         self.apply_updates([], offset=offset)
 
+    @contextmanager
+    def _prepare_write(self, offset: str | None) -> Iterator[None]:
+        """The block encodes the input without the lock, since its iterator may call this writer."""
+        try:
+            yield
+            if offset is not None:
+                _check_offset(offset)
+            self._write_order.select_queue(None)
+        except BaseException:
+            self._has_refused_input = True
+            raise
+
     def _run_write(
         self, write: Callable[[], model.WriteResult], offset: str | None
     ) -> model.WriteResult:
-        if offset is not None:
-            _check_offset(offset)
         if self._process_key != get_process_key():
             raise RuntimeError(f"the source {self.name!r} was opened before a fork; open it again")
-        self._write_order.select_queue(None)
         with self._lock:
-            if not self._can_write:
+            if not self._can_write or self._has_refused_input:
                 message = f"the writer of the source {self.name!r} is closed or has failed"
                 raise WriteError("session_expired", f"{message}; call open_source again")
             # After any exception, a later offset would skip the updates of this call.
