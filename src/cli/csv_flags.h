@@ -41,4 +41,15 @@ inline void AddCsvFlags(CLI::App& command, CsvOptions& csv) {
       "The cost of every link, for an input without a cost column");
 }
 
+// Both values must outlive `command`.
+inline void AddSiteNameFlags(CLI::App& command, std::optional<bool>& has_site_names,
+                             bool& has_literal_names) {
+  command.add_flag_function(
+      "--site-names,!--no-site-names", [&](int64_t count) { has_site_names = count > 0; },
+      "Sites may be names; by default if both sites of the first link are");
+  command.add_flag(
+      "--literal-names", has_literal_names,
+      "Accept new site names that resemble a missing value, an id or another name, such as NA");
+}
+
 }  // namespace spantree

@@ -6,7 +6,9 @@
 #include "cli/commands.h"
 #include "cli/csv_flags.h"
 #include "cli/diff_output.h"
+#include "cli/import_options.h"
 #include "cli/site_name_client.h"
+#include "format/csv_validation.h"
 #include "format/fields.h"
 #include "format/input_file.h"
 #include "format/link_partitions.h"
@@ -19,7 +21,7 @@ constexpr size_t kRowsPerRead = 100'000;
 struct DiffFlags {
   std::string old_tree;
   std::optional<std::string> new_tree;  // The current tree by default.
-  CsvOptions csv;
+  ImportOptions input{.csv = {}};       // Of both files, whose rows are never numbered.
   SitesFileFlags sites_file;
   bool prints_site_ids = false;
   bool omits_links = false;
@@ -33,15 +35,19 @@ struct TreeSource {
 
 struct LoadedTree {
   DiffSide side;
-  LinkPartitions links;
-  SiteNameTable names;  // Those in a file.
+  std::optional<LinkPartitions> links;  // Replaced if a file is read again.
+  SiteNameTable names;                  // Those in a file.
 };
+
+bool IsVersion(std::string_view argument) {
+  return argument.find_first_not_of("0123456789") == argument.npos;
+}
 
 TreeSource ParseSource(std::string_view name, const std::optional<std::string>& argument) {
   if (!argument) return {};
   if (argument->empty())
     throw InputError(fmt::format("{} is empty; expected a version or a file", name));
-  if (argument->find_first_not_of("0123456789") != std::string::npos) return {.path = argument};
+  if (!IsVersion(*argument)) return {.path = argument};
   if (std::filesystem::is_regular_file(*argument)) {
     fmt::print(stderr, "note: {0} is taken as a version; the file of that name is ./{0}\n",
                *argument);
@@ -54,13 +60,8 @@ ClientOptions SelectTree(ClientOptions options, const TreeSource& source) {
   return options;
 }
 
-void ReadFile(CsvOptions csv, const std::atomic<bool>& has_failed, LoadedTree& tree) try {
-  // An export has the names as the cluster has stored them.
-  SiteNameCollector collector(/*has_literal_names=*/true, [](std::string_view) { return true; });
-  csv.site_names = &collector;
-  csv.detects_site_names = true;
-  InputFile input(tree.side.path);
-  csv.is_pipe = !input.is_seekable();
+void ReadLinks(InputFile& input, const CsvOptions& csv, const std::atomic<bool>& has_failed,
+               LinkPartitions& partitions) {
   CsvReader reader(input.stream(), csv);
   if (reader.HasField(kOpField))
     throw InputError("the file has an op column, so it is no exported tree");
@@ -69,11 +70,31 @@ void ReadFile(CsvOptions csv, const std::atomic<bool>& has_failed, LoadedTree& t
     const std::vector<Update> rows = reader.ReadUpdates(kRowsPerRead);
     links.resize(rows.size());
     std::ranges::transform(rows, links.begin(), &Update::link);
-    tree.links.AddLinks(links);
+    partitions.AddLinks(links);
   } while (links.size() == kRowsPerRead && !has_failed);
+}
+
+// Reads the file as `spantree import` would.
+void ReadFile(ImportOptions options, SiteNameCollector collector,
+              const std::atomic<bool>& has_failed, LoadedTree& tree) try {
+  options.UseSiteNameCollector(collector);
+  InputFile input(tree.side.path);
+  options.csv.is_pipe = !input.is_seekable();
+  ReadLinks(input, options.csv, has_failed, *tree.links);
+  if (options.csv.is_pipe) CheckPipeHasNoRevisedName(collector);
+  if (!collector.TakeRevisedName().empty()) {
+    input.Rewind();
+    tree.links.emplace(tree.side.path);
+    ReadLinks(input, options.csv, has_failed, *tree.links);
+  }
   tree.names = std::move(collector.table());
 } catch (const InputError& error) {
   throw InputError(fmt::format("{}: {}", tree.side.path, error.what()));
+}
+
+// Two files need no cluster, so all their names are new.
+bool NeedsCluster(const DiffFlags& flags) {
+  return !flags.new_tree || IsVersion(flags.old_tree) || IsVersion(*flags.new_tree);
 }
 
 // Stops early once `has_failed`, which it sets before it throws.
@@ -82,18 +103,26 @@ LoadedTree LoadTree(const ClientOptions& options, const DiffFlags& flags, const 
   LoadedTree tree{{.path = source.path.value_or("")},
                   LinkPartitions(source.path.value_or("the tree"))};
   if (source.path) {
-    ReadFile(flags.csv, has_failed, tree);
+    ClientOptions name_options = options;
+    // A snapshot is read without the log's majority.
+    if (flags.new_tree) name_options.consistency = Consistency::kLocal;
+    SiteNameClient stored_names(name_options);
+    const bool has_literal_names = flags.input.has_literal_names;
+    ReadFile(flags.input,
+             NeedsCluster(flags) ? stored_names.MakeCollector(has_literal_names)
+                                 : SiteNameCollector(has_literal_names),
+             has_failed, tree);
   } else {
     ClientCommand command(SelectTree(options, source));
     tree.side.version = command.Await<Version>([&](const Callback<Version>& callback) {
       const auto add_links = [&, callback](std::span<const Link> links) {
-        has_failed ? callback(Version(0)) : tree.links.AddLinks(links);
+        has_failed ? callback(Version(0)) : tree.links->AddLinks(links);
       };
       command.client().Export(add_links, callback);
     });
   }
-  tree.side.total_cost = tree.links.total_cost();
-  tree.side.link_count = tree.links.link_count();
+  tree.side.total_cost = tree.links->total_cost();
+  tree.side.link_count = tree.links->link_count();
   return tree;
 } catch (...) {
   has_failed = true;
@@ -108,15 +137,13 @@ void CompareLocally(ClientCommand& command, const DiffFlags& flags, const TreeSo
   });
   const LoadedTree new_tree = LoadTree(command.options(), flags, new_source, has_failed);
   const LoadedTree old_tree = old_future.get();
-  // Two files need no cluster.
-  const bool has_cluster = !old_source.path || !new_source.path;
-  SiteNameClient names(command.options(), has_cluster && !flags.prints_site_ids);
+  SiteNameClient names(command.options(), NeedsCluster(flags) && !flags.prints_site_ids);
   if (!flags.prints_site_ids) {
     names.AddKnownNames(old_tree.names);
     names.AddKnownNames(new_tree.names);
   }
   printer.PrintHeader(old_tree.side, new_tree.side);
-  old_tree.links.FindDiff(new_tree.links, [&](const TreeDiffPart& part) {
+  old_tree.links->FindDiff(*new_tree.links, [&](const TreeDiffPart& part) {
     printer.PrintPart(part, names.FetchNames(FindNamedSites(part)));
   });
 }
@@ -147,7 +174,9 @@ void PrintDiff(ClientCommand& command, const DiffFlags& flags) {
           std::array{old_source.path, new_source.path, std::optional(flags.sites_file.path)}, "-") >
       1)
     throw InputError("only one input can be - for standard input");
-  DiffPrinter printer(flags.sites_file, command.is_json(), flags.omits_links);
+  SitesFileFlags sites_file = flags.sites_file;
+  sites_file.drops_leading_zeros = flags.input.has_site_names == false;
+  DiffPrinter printer(sites_file, command.is_json(), flags.omits_links);
   if (old_source.path || new_source.path) {
     CompareLocally(command, flags, old_source, new_source, printer);
   } else {
@@ -171,7 +200,8 @@ void AddDiffCommand(CLI::App& app) {
       ->type_name("FILE|-|VERSION");
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
   AddReadOptions(command);
-  AddCsvFlags(command, flags->csv);
+  AddCsvFlags(command, flags->input.csv);
+  AddSiteNameFlags(command, flags->input.has_site_names, flags->input.has_literal_names);
   AddSitesFileOptions(command, flags->sites_file, /*has_other_csv_input=*/true);
   command.add_flag("--summary", flags->omits_links, "Print only the totals and the counts")
       ->excludes("--sites");

@@ -17,12 +17,7 @@ void AddInputOptions(CLI::App& command, ImportOptions& options) {
       ->type_name("FILE|-")
       ->required();
   AddCsvFlags(command, options.csv);
-  command.add_flag_function(
-      "--site-names,!--no-site-names", [&](int64_t count) { options.has_site_names = count > 0; },
-      "Sites may be names; by default if both sites of the first link are");
-  command.add_flag(
-      "--literal-names", options.has_literal_names,
-      "Accept new site names that resemble a missing value, an id or another name, such as NA");
+  AddSiteNameFlags(command, options.has_site_names, options.has_literal_names);
   command
       .add_option("--first-link-id", options.csv.first_link_id->value,
                   "Without a link_id column, number the rows from here instead of 1")

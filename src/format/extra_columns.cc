@@ -87,7 +87,7 @@ bool ConfirmsPresence(std::string_view value) {
 
 bool NamesOtherOperationThanPut(std::string_view value, Kind kind) {
   return IsAnyWord(value, {"delete", "deleted", "deletion", "remove", "removed", "reprice"}) ||
-         (kind == Kind::kChange && IsAnyWord(value, {"d", "del", "drop", "rm", "-"})) ||
+         (kind == Kind::kChange && IsAnyWord(value, {"d", "del", "drop", "rm", "-", "left"})) ||
          (kind == Kind::kStatus && IsAnyWord(value, {"del"}));
 }
 

@@ -33,7 +33,7 @@ _TRUE_WORDS = set(
 )
 _ACTIVE_WORDS = {"active", "enabled", "aktiv", "actif"}
 _OTHER_OPERATIONS = {"delete", "deleted", "deletion", "remove", "removed", "reprice"}
-_ABBREVIATIONS_BY_KIND = {"change": {"d", "del", "drop", "rm", "-"}, "status": {"del"}}
+_ABBREVIATIONS_BY_KIND = {"change": {"d", "del", "drop", "rm", "-", "left"}, "status": {"del"}}
 _NUMBER_START = re.compile(r"[-+]?[.,]?[0-9]")
 _TEXT_TITLE = re.compile(
     "^$|note|comment|remark|descr|bemerk|beschreib|kommentar|notiz|remarque|coment|observac|opmerk"

@@ -15,6 +15,7 @@ from ._values import (
     decode_csv_components,
     decode_csv_links,
     encode_json,
+    iterate_values,
     replace_site_names,
 )
 
@@ -109,9 +110,8 @@ class ComponentStream(_RowStream[model.SiteComponent]):
 
 
 def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
-    if isinstance(sites, (str, bytes)) or not isinstance(sites, Iterable):
-        raise ValueError(f"sites {sites!r} is not a collection of sites; pass [{sites!r}]")
-    rows = [{"site_a": convert_site("site", site)} for site in islice(sites, _MAX_SITE_COUNT + 1)]
+    values = islice(iterate_values("sites", sites, "sites"), _MAX_SITE_COUNT + 1)
+    rows = [{"site_a": convert_site("site", site)} for site in values]
     if len(rows) > _MAX_SITE_COUNT:
         message = f"sites has more than {_MAX_SITE_COUNT} elements; divide it, or use export_graph"
         raise SpantreeError("too_large", message)

@@ -8,13 +8,20 @@ from ._link_stream import ComponentStream, encode_sites, open_stream
 from ._model import Consistency
 from ._reader import Reader, ReadOptions, SnapshotKey, convert_sites, encode_query
 from ._transport import Transport
-from ._values import Answer, convert_id, convert_site, encode_json, format_cost, make_decoder
+from ._values import (
+    Answer,
+    convert_id,
+    convert_site,
+    encode_json,
+    format_cost,
+    iterate_values,
+    make_decoder,
+)
 
 
 def encode_link_ids(link_ids: Iterable[int]) -> bytes:
-    if isinstance(link_ids, (str, bytes)) or not isinstance(link_ids, Iterable):
-        raise ValueError(f"link_ids {link_ids!r} is not a collection of ids; pass [{link_ids!r}]")
-    links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
+    values = iterate_values("link_ids", link_ids, "ids")
+    links = [{"link_id": convert_id("link_id", link_id)} for link_id in values]
     return encode_json({"links": links}).encode()
 
 

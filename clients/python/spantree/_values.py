@@ -55,6 +55,20 @@ def convert_site(field: str, value: Any) -> Site:
     return value
 
 
+def iterate_values(name: str, values: Any, element_kind: str) -> Iterator[Any]:
+    """Returns the elements of the argument `name`, which is a collection of ids or sites."""
+    if isinstance(values, (str, bytes)) or not isinstance(values, Iterable):
+        raise ValueError(
+            f"{name} {values!r} is not a collection of {element_kind}; pass [{values!r}]"
+        )
+    # Iterating over a DataFrame yields its column labels.
+    if getattr(values, "ndim", 1) > 1:
+        raise ValueError(f"{name} is a table; pass one of its columns, as in frame.iloc[:, 0]")
+    # Iterating over a Series turns float32 into float, whose limit for an exact id is higher.
+    is_float_column = getattr(getattr(values, "dtype", None), "kind", None) == "f"
+    return iter(getattr(values, "array", values) if is_float_column else values)
+
+
 def encode_site(field: str, value: Any, encoded_texts: dict[str, str]) -> str:
     """`encoded_texts` collects the strings among the values, with their JSON."""
     if not isinstance(value, str) or not value:
