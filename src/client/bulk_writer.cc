@@ -15,6 +15,9 @@ constexpr size_t kMaxPendingRows = 8 * kUpdatesPerBatch;
 constexpr auto kTargetBulkLatency = std::chrono::milliseconds(200);
 constexpr double kWindowStep = 0.25;
 constexpr double kMinBulkWindow = 2;
+constexpr auto kInterruptionPollInterval = std::chrono::milliseconds(20);
+// Covers an election, after which the outcome of the pending requests is known.
+constexpr auto kInterruptionTimeout = std::chrono::seconds(3);
 
 class BulkWriter {
  public:
@@ -25,7 +28,10 @@ class BulkWriter {
   BulkWriteReport Run() {
     ReadNextBatch();
     io_context_.restart();
-    while (is_reading_ || pending_request_count_ > 0) io_context_.run_one();
+    while (is_reading_ || pending_request_count_ > 0) {
+      io_context_.run_one_for(kInterruptionPollInterval);
+      HandleInterruption();
+    }
     report_.unknown_row_count =
         std::max(last_unknown_row_, report_.stored_row_count) - report_.stored_row_count;
     return report_;
@@ -40,6 +46,18 @@ class BulkWriter {
     bool is_last = false;
     std::optional<std::string> error;
   };
+
+  void HandleInterruption() {
+    if (!options_.is_interrupted || !options_.is_interrupted()) return;
+    if (!report_.error) report_.error = "interrupted";
+    if (!abort_time_) {
+      abort_time_ = Clock::now() + kInterruptionTimeout;
+      client_.CancelWrites();
+    } else if (Clock::now() >= *abort_time_) {
+      abort_time_ = Clock::time_point::max();
+      client_.AbortCalls();
+    }
+  }
 
   void ReadNextBatch() {
     if (is_reading_ || is_at_end_ || report_.error || pending_request_count_ >= GetWindow()) {
@@ -76,15 +94,12 @@ class BulkWriter {
 
   void SendBatch(const Batch& batch) {
     is_reading_ = false;
+    HandleInterruption();
     // After a failure the client would open a new session, and this batch would leave a gap.
     if (report_.error) return;
     report_.error = batch.error;
     is_at_end_ = batch.updates.empty();
     if (is_at_end_) return;
-    if (options_.is_interrupted && options_.is_interrupted()) {
-      report_.error = "interrupted";
-      return;
-    }
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
@@ -149,6 +164,7 @@ class BulkWriter {
   uint64_t last_unknown_row_ = 0;
   size_t pending_request_count_ = 0;
   double bulk_window_ = kMinBulkWindow;
+  std::optional<Clock::time_point> abort_time_;  // Set by an interruption.
   bool is_reading_ = false;
   bool is_at_end_ = false;
   asio::thread_pool parser_thread_{1};

@@ -49,7 +49,8 @@ struct BulkWriteOptions {
       get_source_offset;
   // Called after each acknowledgement.
   std::function<void(uint64_t stored_row_count)> on_progress;
-  // Polled before each request. If it returns true, only the pending requests are completed.
+  // Polled. Once it returns true, the client cancels its writes, and aborts its calls if the
+  // outcome of a request is still unknown after 3 s.
   std::function<bool()> is_interrupted;
 };
 

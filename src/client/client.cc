@@ -152,6 +152,10 @@ void Client::WriteInBulk(std::span<const Update> updates, const WriteOptions& op
 
 void Client::UseOnlySession(SessionId session) { write_session_->UseOnlySession(session); }
 
+void Client::CancelWrites() { write_session_->CancelWrites(); }
+
+void Client::AbortCalls() { transport_->AbortCalls(); }
+
 void Client::AnswerQueries(std::vector<Query> queries, Callback<QueryResults> callback) {
   AnswerQueries(std::move(queries), transport_->GetReadOptions(), std::move(callback));
 }

@@ -5,6 +5,9 @@
 // leaves no work in `io_context`, which must outlive it. Calls above the concurrency limits wait in
 // a queue; the caller bounds their number. An exception from a callback, or for a malformed stream,
 // propagates from io_context::run; the client must then be destroyed.
+//
+// A call fails with HISTORY_TRUNCATED if the cluster that answers may lack the version floor: after
+// a restore or a recovery that has lost it, or if an unrelated cluster has taken over an endpoint.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -53,6 +56,11 @@ class Client {
   // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. All
   // later writes fail with SESSION_EXPIRED. No write may be pending.
   void UseOnlySession(SessionId session);
+  // From now on, a write is sent only if an earlier attempt may have applied it. The others fail.
+  void CancelWrites();
+  // Fails all calls, now and later. The calls of other clients with a copy of these options fail
+  // after their current attempts.
+  void AbortCalls();
 
   // Fences the previous writer of the source `name` (docs/updates.md), which it creates if absent,
   // and calls UseOnlySession with the source's new session. No write may be pending or start
@@ -95,7 +103,8 @@ class Client {
 
   // Snapshots of the tree (docs/queries.md), which ReadOptions::at_version and
   // ClientOptions::at_version select. Without `snapshot_id`, a renewal applies to all snapshots at
-  // `version`, and a release fails with CONFLICT if there are several.
+  // `version`, and a release fails with CONFLICT if there are several. A new snapshot is at the
+  // version floor or later.
   void CreateSnapshot(std::chrono::seconds ttl, Callback<SnapshotInfo> callback);
   void ListSnapshots(Callback<std::vector<SnapshotInfo>> callback);
   void RenewSnapshot(Version version, std::optional<uint64_t> snapshot_id, std::chrono::seconds ttl,

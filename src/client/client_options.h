@@ -51,6 +51,8 @@ struct ClientOptions {
   Duration connect_timeout = std::chrono::seconds(3);
   // Shared by all clients that have a copy of these options.
   std::shared_ptr<std::atomic<bool>> has_connected = std::make_shared<std::atomic<bool>>(false);
+  // Shared in the same way. Once Client::AbortCalls has set it, no client starts an attempt.
+  std::shared_ptr<std::atomic<bool>> is_aborted = std::make_shared<std::atomic<bool>>(false);
 
   // If set, it is called for each failed attempt of a write or a query, retried or not.
   std::function<void(const Error&)> on_attempt_error;

@@ -33,11 +33,29 @@ awaitable<Result<SnapshotInfo>> SendRenewal(Transport& transport, Version versio
   return CallSnapshots(transport, {"POST", std::move(target)}, ParseSnapshot);
 }
 
+awaitable<Result<std::vector<SnapshotInfo>>> SendRelease(Transport& transport, Version version,
+                                                         std::optional<uint64_t> snapshot_id) {
+  std::string target = fmt::format("/v1/snapshots/{}", version);
+  if (snapshot_id) target += fmt::format("?snapshot_id={}", *snapshot_id);
+  return CallSnapshots(transport, {"DELETE", std::move(target)}, ParseSnapshots);
+}
+
 awaitable<Result<SnapshotInfo>> SendCreation(Transport& transport, std::chrono::seconds ttl) {
   // The node refuses an invalid ttl before it creates anything.
   const auto initial_ttl = ttl > kMaxSnapshotTtl ? ttl : std::min(ttl, kMaxInitialTtl);
   const HttpRequest request{"POST", fmt::format("/v1/snapshots?ttl_s={}", initial_ttl.count())};
-  const Result<SnapshotInfo> snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+  const Version floor = transport.version_floor().value_or(Version());
+  Result<SnapshotInfo> snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+  // The current tree omits the rows of an open bulk run, which the floor may include.
+  while (snapshot && snapshot->version < floor) {
+    // If the release fails, the snapshot expires.
+    co_await SendRelease(transport, snapshot->version, snapshot->snapshot_id);
+    const HttpRequest read{.target = FormatLocalTotalTarget(floor)};
+    const auto tree =
+        co_await transport.SendWithRetries(read, transport.GetAttemptTimeout(0), nullptr);
+    if (!tree) co_return tree.error();
+    snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+  }
   if (!snapshot) co_return snapshot;
   transport.RaiseVersionFloor(snapshot->version);
   if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
@@ -69,12 +87,8 @@ void Client::RenewSnapshot(Version version, std::optional<uint64_t> snapshot_id,
 
 void Client::ReleaseSnapshot(Version version, std::optional<uint64_t> snapshot_id,
                              Callback<std::vector<SnapshotInfo>> callback) {
-  std::string target = fmt::format("/v1/snapshots/{}", version);
-  if (snapshot_id) target += fmt::format("?snapshot_id={}", *snapshot_id);
   transport_->Spawn(
-      [&transport = *transport_, target = std::move(target)] {
-        return CallSnapshots(transport, {"DELETE", target}, ParseSnapshots);
-      },
+      [=, &transport = *transport_] { return SendRelease(transport, version, snapshot_id); },
       std::move(callback));
 }
 

@@ -36,6 +36,8 @@ struct HttpRequest {
   std::function<bool(HttpResponse&)> consume_body;
   // If set, it replaces the timeout of Send once the response header has arrived.
   std::optional<Duration> body_timeout;
+  // False for the requests by which Transport verifies its version floor.
+  bool verifies_floor = true;
 };
 
 enum class ConnectionPhase : uint8_t { kLookup, kConnect, kHandshake, kExchange };

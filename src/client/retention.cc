@@ -18,6 +18,7 @@ Retention CheckRetention(ClientOptions options, Version version,
                          std::optional<uint64_t> cluster_id) {
   options.retry_timeout = std::min(options.retry_timeout, kRetentionTimeout);
   options.attempt_timeout = kRetentionTimeout / 2;
+  options.is_aborted = std::make_shared<std::atomic<bool>>(false);
   const auto fetch_version = [&](const std::string& target) -> Result<Version> {
     // A client per request, since the endpoints may belong to different clusters by now.
     boost::asio::io_context io_context(1);

@@ -231,6 +231,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
     if (error) co_return *error;
   }
   if (is_closed_) co_return Error{wire::INTERNAL, "the client is closed"};
+  if (*options_.is_aborted) co_return Error{wire::UNAVAILABLE, "the call was aborted"};
   auto& idle = pool.idle_connections;
   auto& busy = pool.busy_connections;
   if (idle.empty()) idle.emplace_front(io_context_, pool.endpoint);
@@ -296,7 +297,26 @@ asio::awaitable<Result<HttpResponse>> Transport::SendAttempt(const HttpRequest& 
 asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
     const HttpRequest& request, Duration timeout, std::function<bool(RetryState&)> can_retry) {
   for (RetryState state;;) {
-    Result<HttpResponse> response = co_await SendAttempt(request, Routing::kFewestPending, timeout);
+    // Decided once, so that no stream restarts after its first rows.
+    std::optional<bool> is_accepted;
+    const auto accept_sender = [&](const HttpResponse& response) {
+      if (!is_accepted) is_accepted = !request.verifies_floor || AcceptSender(response);
+      return *is_accepted;
+    };
+    std::optional<HttpRequest> stream_request;
+    if (request.consume_body) {
+      stream_request = request;
+      stream_request->consume_body = [&](HttpResponse& response) {
+        return accept_sender(response) && request.consume_body(response);
+      };
+    }
+    const HttpRequest& sent_request = stream_request ? *stream_request : request;
+    Result<HttpResponse> response =
+        co_await SendAttempt(sent_request, Routing::kFewestPending, timeout);
+    if (response && !accept_sender(*response)) {
+      if (const auto error = co_await VerifySender(*response)) co_return *error;
+      if (stream_request) continue;
+    }
     if (response || !IsRetryable(response.error().code)) co_return response;
     const auto delay =
         !can_retry || can_retry(state) ? ScheduleRetry(state, response.error()) : std::nullopt;
@@ -305,31 +325,6 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
     asio::steady_timer timer(io_context_, *delay);
     co_await timer.async_wait(asio::use_awaitable);
   }
-}
-
-ReadOptions Transport::GetReadOptions() const {
-  if (options_.at_version)
-    return {.min_version = options_.min_version, .at_version = options_.at_version};
-  return {floor_,
-          options_.consistency.value_or(floor_ ? Consistency::kLocal : Consistency::kLinearizable)};
-}
-
-void Transport::RaiseVersionFloor(Version version) {
-  // A restore or a recovery skips 4 million versions per second, and takes seconds.
-  constexpr uint64_t kMinVersionGap = 1'000'000;
-  if (floor_ && version >= *floor_ + kMinVersionGap) unverified_floors_.insert(*floor_);
-  floor_ = std::max(floor_.value_or(version), version);
-}
-
-asio::awaitable<std::optional<Error>> Transport::CheckVersionGaps() {
-  while (!unverified_floors_.empty()) {
-    const Version floor = *unverified_floors_.begin();
-    const HttpRequest request{.target = FormatLocalTotalTarget(floor)};
-    const auto response = co_await SendWithRetries(request, GetAttemptTimeout(0), nullptr);
-    if (!response) co_return response.error();
-    unverified_floors_.erase(floor);
-  }
-  co_return std::nullopt;
 }
 
 std::optional<Duration> Transport::ScheduleRetry(RetryState& state, const Error& error) {
@@ -342,7 +337,8 @@ std::optional<Duration> Transport::ScheduleRetry(RetryState& state, const Error&
   const Duration limit = *options_.has_connected || !std::ranges::all_of(pools_, &Pool::is_tried)
                              ? options_.retry_timeout
                              : std::min(options_.retry_timeout, options_.connect_timeout);
-  if (is_closed_ || now - *state.first_failure_time >= limit) return std::nullopt;
+  if (is_closed_ || *options_.is_aborted || now - *state.first_failure_time >= limit)
+    return std::nullopt;
   ++retry_count_;
   state.delay = std::clamp(2 * state.delay, kMinRetryDelay, kMaxRetryDelay);
   return state.delay;
@@ -371,6 +367,13 @@ void Transport::FinishRead() {
   Task start = std::move(waiting_reads_.front());
   waiting_reads_.pop_front();
   AdmitRead(std::move(start));
+}
+
+void Transport::AbortCalls() {
+  *options_.is_aborted = true;
+  for (Pool& pool : pools_) {
+    for (HttpConnection& connection : pool.busy_connections) connection.Close();
+  }
 }
 
 void Transport::Close() {

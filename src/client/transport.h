@@ -35,7 +35,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   boost::asio::awaitable<Result<HttpResponse>> SendAttempt(const HttpRequest& request,
                                                            Routing routing, Duration& timeout);
   // Repeats the attempt while `can_retry`, which may be empty, allows it. `can_retry` may modify
-  // the request, and reset the state after progress.
+  // the request, and reset the state after progress. No response of a cluster that may lack the
+  // version floor is returned or consumed: that is HISTORY_TRUNCATED.
   boost::asio::awaitable<Result<HttpResponse>> SendWithRetries(
       const HttpRequest& request, Duration timeout, std::function<bool(RetryState&)> can_retry);
 
@@ -66,6 +67,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   // Returns HISTORY_TRUNCATED if the floor has jumped out of a range of lost versions, which a
   // request with the new floor cannot notice. It reads once for each large jump.
   boost::asio::awaitable<std::optional<Error>> CheckVersionGaps();
+  void AbortCalls();
   // Fails all attempts, now and later.
   void Close();
 
@@ -107,6 +109,10 @@ class Transport : public std::enable_shared_from_this<Transport> {
   void ReportFailure(Pool& pool, const HttpConnection& connection, const Error& error);
   // Returns false if `response` may be from a generation that the client has left.
   bool RecordGeneration(const HttpResponse& response, std::string_view sent_generation);
+  // Returns whether the sender of `response` is known to have the version floor.
+  bool AcceptSender(const HttpResponse& response);
+  // Makes AcceptSender accept it, or returns the reason against that.
+  boost::asio::awaitable<std::optional<Error>> VerifySender(const HttpResponse& response);
   // Unless it fails or the transport closes, the first idle connection is then open.
   boost::asio::awaitable<std::optional<Error>> AwaitTlsConnection(Pool& pool, Duration timeout);
   boost::asio::awaitable<Result<HttpResponse>> SendToPool(Pool& pool, const HttpRequest& request,
@@ -121,6 +127,9 @@ class Transport : public std::enable_shared_from_this<Transport> {
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;
   std::set<Version> unverified_floors_;  // The floor before each large jump.
+  // The ids of the last cluster and generation that are known to have `floor_`. A higher version of
+  // any other proves nothing.
+  std::optional<std::pair<uint64_t, uint64_t>> floor_generation_;
   std::optional<uint64_t> first_cluster_id_;
   // The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.
   std::string generation_;

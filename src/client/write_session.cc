@@ -67,9 +67,19 @@ void WriteSession::Write(std::string body, size_t update_count, const WriteOptio
 
 void WriteSession::UseOnlySession(SessionId session) {
   SPANTREE_CHECK(writes_.empty(), "pending_write_count={}", writes_.size());
-  last_session_ = session_ = session;
+  const bool has_failed_write = last_session_ && !session_;
+  if (has_failed_write) {
+    next_session_ = session;
+  } else {
+    last_session_ = session_ = session;
+  }
   first_sequence_ = 1;
   renews_session_ = false;
+}
+
+void WriteSession::CancelWrites() {
+  is_cancelled_ = true;
+  Advance();
 }
 
 void WriteSession::CloseLastSession() {
@@ -102,7 +112,13 @@ void WriteSession::Advance() {
     if (index > 0 && byte_count > window_bytes_) break;
     const uint64_t sequence = first_sequence_ + index;
     if (failure_ && sequence >= failure_->sequence) break;
-    if (writes_[index].state == State::kWaiting) StartAttempt(writes_[index], sequence);
+    if (writes_[index].state == State::kWaiting) {
+      if (is_cancelled_ && !writes_[index].may_be_applied) {
+        failure_ = Failure{sequence, {wire::UNAVAILABLE, "the write was cancelled"}};
+        break;
+      }
+      StartAttempt(writes_[index], sequence);
+    }
     if (writes_[index].awaits_next_run) break;
   }
   if (failure_ && running_call_count_ == 0) ResolveFailure();
@@ -110,7 +126,8 @@ void WriteSession::Advance() {
 
 // A delayed request of the previous session would otherwise apply after the writes of the new one.
 boost::asio::awaitable<Result<SessionId>> WriteSession::ReplaceSession() {
-  if (!renews_session_) {
+  const std::optional<SessionId> next_session = std::exchange(next_session_, std::nullopt);
+  if (!renews_session_ && !next_session) {
     co_return Error{wire::SESSION_EXPIRED,
                     "an earlier write has failed, which ends the session of its job or source"};
   }
@@ -121,6 +138,7 @@ boost::asio::awaitable<Result<SessionId>> WriteSession::ReplaceSession() {
     if (!response) co_return response.error();
     last_session_.reset();
   }
+  if (next_session) co_return *next_session;
   const HttpRequest request{.method = "POST", .target = "/v1/sessions"};
   const auto response = co_await transport_->SendWithRetries(request, timeout, nullptr);
   // A restore ends every session. If it has lost this client's writes, a later write would raise

@@ -22,6 +22,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   void Write(std::string body, size_t update_count, const WriteOptions& options,
              Callback<VersionRange> callback);
   void UseOnlySession(SessionId session);
+  void CancelWrites();
   // Blocks for one attempt, without running the transport's io_context. If that fails, the session
   // expires.
   void CloseLastSession();
@@ -61,7 +62,10 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   std::deque<PendingWrite> writes_;
   std::optional<SessionId> session_;
   std::optional<SessionId> last_session_;  // Outlasts a failure, which resets session_.
+  // Of UseOnlySession. It replaces `last_session_` once that is closed.
+  std::optional<SessionId> next_session_;
   bool renews_session_ = true;
+  bool is_cancelled_ = false;
   bool has_written_ = false;
   uint64_t first_sequence_ = 1;  // Of writes_.front().
   size_t running_call_count_ = 0;

@@ -27,8 +27,9 @@ def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
     assert writing_client.get_total().version == lost_version
     lose_later_writes(cluster, old_disk)
 
-    # It replaces its session, so only the reply's version shows the gap.
-    writing_client.apply_updates([Put(4, 8, 9, 1)])
+    with pytest.raises(spantree.WriteError, match="history_truncated"):
+        writing_client.apply_updates([Put(4, 8, 9, 1)])
+    assert cluster.list_link_ids(0, [4]) == []
     version = covered_client.apply_updates([Put(5, 7, 8, 1)]).version
     for client in reading_client, writing_client:
         for _ in range(2):
@@ -107,7 +108,8 @@ def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, 
         with pytest.raises(spantree.WriteError, match="history_truncated") as error:
             client.put_links([(index, index, index + 1, 1) for index in range(10, 14)])
         assert error.value.stored_count == 0
-        assert error.value.unknown_count == 4
+        assert error.value.unknown_count == 2
+        assert cluster.list_link_ids(0, range(10, 14)) == []
         with pytest.raises(spantree.WriteError, match="history_truncated.*unknown_count=0"):
             client.apply_updates([Put(6, 6, 7, 1)])
 

@@ -196,12 +196,8 @@ class Client(TreeReads):
         """Returns the indices of a recent write's deletes and reprices of absent links."""
         indices, first_index = [], 0
         for versions in result.version_ranges:
-            response = self._reader.fetch_json(
-                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}", may_be_stale=True
-            )
-            indices += [
-                first_index + versions.index(version) for version in response["no_op_versions"]
-            ]
+            no_op_versions = self._reader.list_no_op_versions(versions)
+            indices += [first_index + versions.index(version) for version in no_op_versions]
             first_index += len(versions)
         return indices
 

@@ -44,6 +44,13 @@ _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
 }
 
 
+class Generation(NamedTuple):
+    """Only within one generation does a version include the updates of all lower ones."""
+
+    cluster_id: str | None = None
+    generation_id: str | None = None
+
+
 class SnapshotKey(NamedTuple):
     version: int
     cluster_id: str | None = None  # If set, no other cluster may answer.
@@ -118,7 +125,7 @@ def _parse_watch_line(line: bytes) -> Any:
     return message
 
 
-def _check_snapshot_cluster(snapshot: SnapshotKey, headers: Any) -> None:
+def check_snapshot_cluster(snapshot: SnapshotKey, headers: Any) -> None:
     cluster_id = headers["Spantree-Cluster-Id"]
     if cluster_id and snapshot.cluster_id not in (None, cluster_id):
         raise SpantreeError(
@@ -128,6 +135,15 @@ def _check_snapshot_cluster(snapshot: SnapshotKey, headers: Any) -> None:
         )
 
 
+def _make_replaced_cluster_error(version: int, former_id: str, cluster_id: str) -> SpantreeError:
+    return SpantreeError(
+        "history_truncated",
+        f"version {version} is of the cluster with id {former_id}, but an endpoint now belongs to "
+        f"cluster {cluster_id}, which is not known to be restored from it; create a new client, "
+        "and repeat the missing writes",
+    )
+
+
 class Reader:
     def __init__(
         self, transport: Transport, timeout_s: float, is_linearizable: bool, has_site_names: bool
@@ -135,8 +151,9 @@ class Reader:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
         self._floor_lock = ProcessLocal(threading.RLock)
-        # Of the last cluster that is known to have every update up to the floor.
-        self._floor_cluster_id: str | None = None
+        self._staged_version = 0  # The floor omits it until its bulk run has ended.
+        # The last one that is known to have every update up to both versions.
+        self._generation = Generation()
         # The floor before each jump that may be the gap of a recovery.
         self._unverified_floors: set[int] = set()
         self._transport = transport
@@ -150,6 +167,10 @@ class Reader:
             if min(floor, version) and abs(version - floor) >= _MIN_VERSION_GAP:
                 self._unverified_floors.add(min(floor, version))
             self.version_floor = max(version, floor)
+
+    def record_staged_version(self, version: int) -> None:
+        with self._floor_lock.get_value():
+            self._staged_version = max(self._staged_version, version)
 
     def record_version_gaps(self, version_ranges: list[range]) -> bool:
         """Passes the gaps between one call's requests to check_version_gap. True if any exist."""
@@ -180,7 +201,7 @@ class Reader:
                 request, state, _parse_json_response
             )
             cluster_id = headers["Spantree-Cluster-Id"]
-            if cluster_id and self._floor_cluster_id not in (None, cluster_id):
+            if cluster_id and self._generation.cluster_id not in (None, cluster_id):
                 raise SpantreeError("history_truncated", f"the cluster id is now {cluster_id}")
             return current_version
 
@@ -198,19 +219,33 @@ class Reader:
     def check_version_gap(self) -> None:
         """Raises history_truncated if the floor has jumped out of a range of lost versions."""
         for floor in self._unverified_floors.copy():
-            self._await_version(floor)
+            self.await_version(floor)
             self._unverified_floors.discard(floor)
 
     def check_cluster(self, headers: Any) -> None:
-        """Raises history_truncated if the cluster that sent `headers` has lost the version floor.
+        """Raises history_truncated if the sender of `headers` may lack a version of this client.
 
-        A restored cluster has a new id. Its versions exceed the floor, so a request without
-        min_version would succeed there.
+        It precedes every use of a response's version, and the first write of each session. A higher
+        version proves nothing after a restore, a recovery or in an unrelated cluster.
         """
-        cluster_id = headers["Spantree-Cluster-Id"]
-        if cluster_id != self._floor_cluster_id and (floor := self.version_floor):
-            self._await_version(floor)
-        self._floor_cluster_id = cluster_id
+        generation = Generation(headers["Spantree-Cluster-Id"], headers["Spantree-Generation-Id"])
+        cluster_id, former_id = generation.cluster_id, self._generation.cluster_id
+        if not cluster_id or generation == self._generation:
+            return
+        if version := max(self.version_floor or 0, self._staged_version):
+            if former_id and former_id != cluster_id:
+                self._check_origin(version, former_id, cluster_id)
+            if self.await_version(version)["Spantree-Cluster-Id"] != cluster_id:
+                raise _make_replaced_cluster_error(version, former_id or "unknown", cluster_id)
+        self._generation = generation
+
+    def _check_origin(self, version: int, former_id: str, cluster_id: str) -> None:
+        status = self.fetch_json("/v1/status?detail=node")
+        if status["version"] == 0:  # Its restore may be about to start.
+            self.await_version(version)
+            status = self.fetch_json("/v1/status?detail=node")
+        if status.get("origin_cluster_id") != former_id:
+            raise _make_replaced_cluster_error(version, former_id, cluster_id)
 
     def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
@@ -288,12 +323,12 @@ class Reader:
     ) -> Iterator[model.TreeChange]:
         if from_version is None:
             return self._iterate_changes(
-                self.read_json("/v1/tree", options)["version"], self._floor_cluster_id
+                self.read_json("/v1/tree", options)["version"], self._generation.cluster_id
             )
         # A version up to the floor, such as an export's, belongs to the cluster that was last used.
         version = convert_id("from_version", from_version)
         is_known = 0 < version <= (self.version_floor or 0)
-        return self._iterate_changes(version, self._floor_cluster_id if is_known else None)
+        return self._iterate_changes(version, self._generation.cluster_id if is_known else None)
 
     def _iterate_changes(self, version: int, cluster_id: str | None) -> Iterator[model.TreeChange]:
         decode_change = make_decoder(model.TreeChange)
@@ -327,8 +362,21 @@ class Reader:
             except RetryableError as failure:
                 self._transport.wait_before_retry(state, failure)
 
-    def _await_version(self, version: int) -> None:
-        self._transport.send_request(make_local_total_request(version), RetryState(self._timeout_s))
+    def await_version(self, version: int, timeout_s: float | None = None) -> Any:
+        """Returns the headers of a node that has `version`, or raises history_truncated."""
+        state = RetryState(self._timeout_s if timeout_s is None else timeout_s)
+        request = make_local_total_request(version)
+        return self._transport.fetch_response(request, state, _parse_json_response)[0]
+
+    def list_no_op_versions(self, versions: range) -> list[int]:
+        target = f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}"
+        headers, _, response = self._transport.fetch_response(
+            Request("GET", target, may_be_stale=True),
+            RetryState(self._timeout_s),
+            _parse_json_response,
+        )
+        self.check_cluster(headers)
+        return list(response["no_op_versions"])
 
     def send_read(
         self,
@@ -362,7 +410,7 @@ class Reader:
             parameters["at_version"] = options.snapshot.version
             request = _make_read_request(path, parameters, body, may_be_stale=True)
             headers, version, content = fetch_answer(request, state)
-            _check_snapshot_cluster(options.snapshot, headers)
+            check_snapshot_cluster(options.snapshot, headers)
             return version, content
         if options.consistency is not None:
             is_local = options.consistency == "local"
@@ -374,8 +422,8 @@ class Reader:
                 parameters.setdefault("min_version", floor or 0)
             request = _make_read_request(path, parameters, body, may_be_stale=is_local)
             headers, version, content = fetch_answer(request, state)
+            self.check_cluster(headers)
             if version >= (floor or 0):
-                self.check_cluster(headers)
                 self.raise_floor(version)
                 self.check_version_gap()
                 return version, content

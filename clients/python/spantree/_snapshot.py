@@ -10,7 +10,7 @@ from typing import Any
 from . import _model as model
 from ._errors import RetryableError, SpantreeError
 from ._process import get_process_key
-from ._reader import Reader, ReadOptions, SnapshotKey
+from ._reader import Reader, ReadOptions, SnapshotKey, check_snapshot_cluster
 from ._transport import Transport
 from ._tree_reads import TreeReads
 from ._values import convert_id, make_decoder
@@ -56,7 +56,8 @@ class Snapshot(TreeReads):
         target = f"/v1/snapshots/{self.version}/renew?ttl_s={_convert_ttl(ttl_s)}"
         if self._snapshot_id:
             target += f"&snapshot_id={self._snapshot_id}"
-        self._reader.send_request("POST", target)
+        headers, _ = self._reader.send_request("POST", target)
+        check_snapshot_cluster(_get_key("snapshot", self), headers)
 
     def close(self) -> None:
         """Releases the snapshot if this process has created it. If that fails, it expires."""
@@ -66,14 +67,22 @@ class Snapshot(TreeReads):
                 self._reader.send_request("DELETE", target, _RELEASE_TIMEOUT_S)
 
 
-def create_snapshot(reader: Reader, transport: Transport, ttl_s: int) -> Snapshot:
-    initial_ttl_s = min(_convert_ttl(ttl_s), _MAX_INITIAL_TTL_S)
-    headers, fields = reader.send_request("POST", f"/v1/snapshots?ttl_s={initial_ttl_s}")
+def _pin_current_tree(reader: Reader, transport: Transport, ttl_s: int) -> Snapshot:
+    headers, fields = reader.send_request("POST", f"/v1/snapshots?ttl_s={ttl_s}")
     reader.check_cluster(headers)
     reader.raise_floor(fields["version"])
     reader.check_version_gap()
     key = SnapshotKey(fields["version"], headers["Spantree-Cluster-Id"])
-    snapshot = Snapshot(reader, transport, key, fields["snapshot_id"])
+    return Snapshot(reader, transport, key, fields["snapshot_id"])
+
+
+def create_snapshot(reader: Reader, transport: Transport, ttl_s: int) -> Snapshot:
+    initial_ttl_s = min(_convert_ttl(ttl_s), _MAX_INITIAL_TTL_S)
+    floor = reader.version_floor or 0
+    # The current tree omits the rows of an open bulk run, which the floor may include.
+    while (snapshot := _pin_current_tree(reader, transport, initial_ttl_s)).version < floor:
+        snapshot.close()
+        reader.check_cluster(reader.await_version(floor))
     if ttl_s > initial_ttl_s:
         snapshot.renew(ttl_s)
     return snapshot
@@ -120,8 +129,14 @@ def _get_key(name: str, snapshot: Snapshot | int) -> SnapshotKey:
 
 
 def diff_trees(reader: Reader, old: Snapshot | int, new: Snapshot | int | None) -> model.TreeDiff:
-    parameters = {"from_version": _get_key("old", old).version, "names": reader.names_flag}
+    old_key = _get_key("old", old)
+
+    def parse_response(headers: Any, body: bytes) -> tuple[Any, int, model.TreeDiff]:
+        check_snapshot_cluster(old_key, headers)
+        return _parse_diff_response(headers, body)
+
+    parameters = {"from_version": old_key.version, "names": reader.names_flag}
     options = ReadOptions(snapshot=None if new is None else _get_key("new", new))
     diff: model.TreeDiff
-    _, diff = reader.send_read("/v1/tree/diff", parameters, None, options, _parse_diff_response)
+    _, diff = reader.send_read("/v1/tree/diff", parameters, None, options, parse_response)
     return diff

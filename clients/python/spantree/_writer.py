@@ -10,7 +10,7 @@ from urllib.parse import quote
 from . import _model as model
 from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
-from ._reader import Reader, make_local_total_request
+from ._reader import Reader
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
 from ._transport import RetryState, Transport
 from ._updates import ROWS_PER_BATCH, EncodedUpdates, encode_updates_body, get_max_body_bytes
@@ -125,10 +125,11 @@ class Writer:
             updates.is_atomic,
         )
         if is_bulk:
-            request = make_local_total_request(result.version)
             try:
                 with self._raise_as_write_error(row_count, result.version):
-                    self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
+                    self._reader.check_cluster(
+                        self._reader.await_version(result.version, _BULK_TIMEOUT_S)
+                    )
             finally:
                 self._reader.record_version_gaps(result.version_ranges)
                 self._reader.raise_floor(result.version)
@@ -188,7 +189,9 @@ class Writer:
                 versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
-                if not is_bulk:
+                if is_bulk:
+                    self._reader.record_staged_version(result.version)
+                else:
                     self._reader.raise_floor(result.version)
                 stored_count += len(rows)
         except SpantreeError as error:
