@@ -42,24 +42,38 @@ class FileImport {
       throw std::runtime_error(
           fmt::format("{}: {}\n{}", options_.GetInputName(), *report_.error, DescribeStoredRows()));
     }
-    std::optional<Retention> retention;
     try {
       const ImportSignals signals(
-          fmt::format("error: {}\n", DescribeFinalError("interrupted", Retention::kUnknown)));
-      try {
-        PrintVisibleResult();
-      } catch (const CallError& error) {
-        if (error.code() == wire::HISTORY_TRUNCATED) retention = Retention::kLost;
-        throw;
-      }
-      if (job_) job_->FinishJob();
+          fmt::format("error: {}\n", DescribeFinalError("interrupted", Retention::kUnknown)), 1);
+      if (ImportSignals::IsInterrupted()) throw std::runtime_error("interrupted");
+      if (numbered_rows_) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
+      PrintVisibleResult();
     } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          DescribeFinalError(error.what(), retention ? *retention : CheckRowRetention()));
+      throw std::runtime_error(DescribeFinalError(error.what(), CheckRetentionAfter(error)));
     }
+    if (job_) FinishJob();
   }
 
  private:
+  // The request may remove the job's count although it fails. A failing exit status would then
+  // invite a rerun that applies all rows again.
+  void FinishJob() try {
+    const ImportSignals signals(DescribeUnfinishedJob("interrupted"), 0);
+    if (ImportSignals::IsInterrupted()) throw std::runtime_error("interrupted");
+    job_->FinishJob();
+  } catch (const std::runtime_error& error) {
+    if (CheckRetentionAfter(error) == Retention::kLost)
+      throw std::runtime_error(DescribeFinalError(error.what(), Retention::kLost));
+    fmt::print(stderr, "{}", DescribeUnfinishedJob(error.what()));
+  }
+
+  std::string DescribeUnfinishedJob(std::string_view cause) const {
+    return fmt::format(
+        "warning: all {} rows were stored, so do not run the command again, but the end of its job "
+        "is unconfirmed: {}\nto apply the same input once more later, pass --restart\n",
+        GetLastStoredRow(), cause);
+  }
+
   void StoreInput() {
     if (options_.confirms_resumption && options_.job_name == "") {
       throw InputError("--resume excludes --job '', which disables resuming");
@@ -90,7 +104,6 @@ class FileImport {
     // Here that overlaps the wait for the result.
     pipe_link_ids_.reset();
     ReleaseFreeMemory(/*peak_array_bytes=*/0);
-    if (numbered_rows_ && !report_.error) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
   }
 
   void CheckSkippedRowCount(uint64_t row_count) const {
@@ -248,6 +261,19 @@ class FileImport {
                           command_.client().GetFirstClusterId());
   }
 
+  Retention CheckRetentionAfter(const std::runtime_error& error) const {
+    const auto* call_error = dynamic_cast<const CallError*>(&error);
+    const bool is_lost = call_error != nullptr && call_error->code() == wire::HISTORY_TRUNCATED;
+    return is_lost ? Retention::kLost : CheckRowRetention();
+  }
+
+  // Another run of the job ends this session, and removes the job's count when it completes.
+  // This run learns of that only by a request, which need not follow.
+  std::string DescribeJobRerun() const {
+    return "if another run has completed the input, a rerun applies all rows again; otherwise " +
+           job_->DescribeResumption();
+  }
+
   // The count of a job is in the log, and is lost together with the rows.
   std::string DescribeLostRows() const {
     return fmt::format(
@@ -259,11 +285,13 @@ class FileImport {
   // For a failure after the last acknowledgement.
   std::string DescribeFinalError(std::string_view cause, Retention retention) const {
     if (retention == Retention::kLost) return fmt::format("{}\n{}", cause, DescribeLostRows());
+    const std::string rerun = job_ ? DescribeJobRerun() : "a rerun applies all rows again";
     if (retention == Retention::kRetained) {
-      return fmt::format("all {} rows were stored, but then: {}", GetLastStoredRow(), cause);
+      return fmt::format("all {} rows were stored, but then: {}\n{}", GetLastStoredRow(), cause,
+                         rerun);
     }
-    return fmt::format("all {} rows were acknowledged, but then: {}\n{}", GetLastStoredRow(), cause,
-                       kUnknownRetentionText);
+    return fmt::format("all {} rows were acknowledged, but then: {}\n{}\n{}", GetLastStoredRow(),
+                       cause, rerun, kUnknownRetentionText);
   }
 
   std::string DescribeStoredRows() const {
@@ -285,14 +313,7 @@ class FileImport {
                           last_row + report_.unknown_row_count);
     }
     text += ", and no later row was stored";
-    // Another run of the job ends this session, and removes the job's count when it completes.
-    // This run learns of that only by a request, which need not follow.
-    if (job_) {
-      return text +
-             " by this run; if another run has completed the input, a rerun applies all rows "
-             "again; otherwise " +
-             job_->DescribeResumption();
-    }
+    if (job_) return fmt::format("{} by this run; {}", text, DescribeJobRerun());
     return text +
            fmt::format("; continue with --skip-rows {}{}", last_row,
                        report_.unknown_row_count > 0 ? ", which may apply those rows twice" : "");

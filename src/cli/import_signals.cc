@@ -25,15 +25,12 @@ ImportSignals::ImportSignals(const InputFile& input) : input_(&input) {
   SetHandler(HandleSignal);
 }
 
-ImportSignals::ImportSignals(std::string report) : report_(std::move(report)) {
+ImportSignals::ImportSignals(std::string report, int exit_status)
+    : report_(std::move(report)), exit_status_(exit_status) {
   current_signals = this;
-  SetHandler(HandleSignal);
 }
 
-ImportSignals::~ImportSignals() {
-  SetHandler(SIG_DFL);
-  current_signals = nullptr;
-}
+ImportSignals::~ImportSignals() { current_signals = nullptr; }
 
 bool ImportSignals::IsInterrupted() { return is_interrupted; }
 
@@ -43,9 +40,9 @@ void ImportSignals::HandleSignal(int /*signal_number*/) {
   const ImportSignals* const signals = current_signals;
   if (signals == nullptr) return;
   if (signals->input_ != nullptr) return signals->input_->InterruptPipe();
-  ScheduleExit(1);
+  ScheduleExit(signals->exit_status_);
   std::ignore = write(STDERR_FILENO, signals->report_.data(), signals->report_.size());
-  _exit(1);
+  _exit(signals->exit_status_);
 }
 
 }  // namespace spantree

@@ -1,5 +1,6 @@
 // SIGINT and SIGTERM during an import. The first one leads to an exact report of the stored rows,
 // and a second one of either kind ends the process. At most one of these objects exists at a time.
+// After its destruction, a first signal only sets IsInterrupted.
 #pragma once
 
 #include <string>
@@ -10,10 +11,10 @@ namespace spantree {
 
 class ImportSignals {
  public:
-  // While rows are sent: a signal interrupts `input`, and lets the pending requests finish.
+  // Installs the handler. While rows are sent, a signal interrupts `input`.
   explicit ImportSignals(const InputFile& input);
-  // Once all are stored: a signal writes `report` to standard error, and exits with status 1.
-  explicit ImportSignals(std::string report);
+  // Once all are stored: a signal writes `report` to standard error, and exits with `exit_status`.
+  ImportSignals(std::string report, int exit_status);
   ~ImportSignals();
 
   static bool IsInterrupted();
@@ -23,6 +24,7 @@ class ImportSignals {
 
   const InputFile* input_ = nullptr;
   std::string report_;
+  int exit_status_ = 1;
 };
 
 }  // namespace spantree
