@@ -103,7 +103,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
 
   void Expire(Duration silence) {
     RecordUploadProgress();
-    if (progress_time_ && Clock::now() < *progress_time_ + silence) return;
+    if (is_streaming_ || (progress_time_ && Clock::now() < *progress_time_ + silence)) return;
     has_timed_out_ = true;
     timeout_ = silence;
     Close();
@@ -112,7 +112,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
  private:
   void StartTimer(Duration timeout) {
     has_timed_out_ = false;
-    is_uploading_ = false;
+    is_uploading_ = is_streaming_ = false;
     progress_time_.reset();
     SetTimeout(timeout);
     WatchDeadline();
@@ -227,6 +227,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
         response.generation_id = ParseUnsigned("Spantree-Generation-Id", id);
       }
       if (request.consume_body && response.status == 200) {
+        is_streaming_ = true;
         response.body += message.body();
         message.body().clear();
         if (!request.consume_body(response)) break;
@@ -266,6 +267,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   bool has_timed_out_ = false;
   ConnectionPhase phase_ = ConnectionPhase::kLookup;
   bool is_uploading_ = false;
+  bool is_streaming_ = false;
   uint64_t uploaded_bytes_ = 0;                     // Of this socket, at the last check.
   std::optional<Clock::time_point> progress_time_;  // Of the current upload or response.
 };

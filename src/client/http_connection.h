@@ -63,7 +63,8 @@ class HttpConnection {
   // A pending Open or Send fails. The next call reconnects.
   void Close();
   // Like Close, but the error is that of a timeout after `silence`. It has no effect on a large
-  // request or a response that has made progress within that time.
+  // request or a response that has made progress within that time, nor once `consume_body`
+  // has been called, since an export cannot resume.
   void Expire(Duration silence);
 
  private:

@@ -51,7 +51,6 @@ void LivenessMonitor::HandleTick() {
   is_tick_scheduled_ = pending_request_count_ > 0 && on_silence_;
   if (!is_tick_scheduled_) return;
   ScheduleTick();
-  if (!latency_) return;
   silence_ += kTickInterval;
   if (silence_ == kProbeDelay) probe_backlog_bytes_ = pending_body_bytes_;
   if (silence_ >= kProbeDelay && !std::exchange(is_probing_, true)) {
@@ -59,8 +58,10 @@ void LivenessMonitor::HandleTick() {
         timer_.get_executor(), [self = shared_from_this()] { return self->SendProbe(); },
         asio::detached);
   }
-  const auto limit = std::chrono::ceil<Duration>(kMinSilenceLimit + kAllowedRoundTrips * *latency_ +
-                                                 probe_backlog_bytes_ * kAllowancePerBodyByte);
+  const Duration probe_limit =
+      latency_ ? kMinSilenceLimit + kAllowedRoundTrips * *latency_ : initial_limit_;
+  const auto limit =
+      std::chrono::ceil<Duration>(probe_limit + probe_backlog_bytes_ * kAllowancePerBodyByte);
   if (silence_ > limit) on_silence_(limit);
 }
 

@@ -14,17 +14,22 @@ namespace spantree {
 
 class LivenessMonitor : public std::enable_shared_from_this<LivenessMonitor> {
  public:
-  // `on_silence` gets the limit for a silence, at every tick while the silence exceeds it.
+  // `on_silence` gets the limit for a silence, at every tick while the silence exceeds it. That
+  // limit is `initial_limit` until the round trip is known.
   LivenessMonitor(boost::asio::io_context& io_context, const Endpoint& endpoint,
-                  std::function<void(Duration)> on_silence)
-      : timer_(io_context), connection_(io_context, endpoint), on_silence_(std::move(on_silence)) {}
+                  Duration initial_limit, std::function<void(Duration)> on_silence)
+      : timer_(io_context),
+        connection_(io_context, endpoint),
+        initial_limit_(initial_limit),
+        on_silence_(std::move(on_silence)) {}
 
   void AddRequest(size_t body_bytes);
   void RemoveRequest(size_t body_bytes);
-  // Before the first call the round trip is unknown, and `on_silence` does not run.
   void RecordResponse(Duration latency);
   // `on_silence` does not run afterwards.
   void Close();
+
+  Duration silence() const { return silence_; }
 
  private:
   void ScheduleTick();
@@ -33,6 +38,7 @@ class LivenessMonitor : public std::enable_shared_from_this<LivenessMonitor> {
 
   boost::asio::steady_timer timer_;
   HttpConnection connection_;
+  Duration initial_limit_;
   std::function<void(Duration)> on_silence_;
   size_t pending_request_count_ = 0;
   size_t pending_body_bytes_ = 0;

@@ -64,13 +64,6 @@ Error ExplainUnsupportedRequest(Error error) {
   return error;
 }
 
-// The other cause of MEMORY_FULL is a full node, which refuses puts until a replica has moved or
-// an operator has added memory. That can take minutes, and smaller requests do not help.
-bool IsSizeRefusal(const Error& error) {
-  return error.code == wire::MEMORY_FULL &&
-         error.message.find("smaller request") != std::string::npos;
-}
-
 Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, size_t request_bytes) {
   if (const std::optional<Error> error = ParseNodeError(response))
     return ExplainUnsupportedRequest(*error);
@@ -85,7 +78,25 @@ Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, siz
                             details)};
 }
 
+// If `request` is a stream, returns a copy that consumes its body only while `guard` returns true.
+template <class Guard>
+std::optional<HttpRequest> GuardStream(const HttpRequest& request, Guard guard) {
+  if (!request.consume_body) return std::nullopt;
+  HttpRequest copy = request;
+  copy.consume_body = [&request, guard](HttpResponse& response) {
+    return guard(response) && request.consume_body(response);
+  };
+  return copy;
+}
+
 }  // namespace
+
+// The other cause of MEMORY_FULL is a full node, which refuses puts until a replica has moved or
+// an operator has added memory. That can take minutes, and smaller requests do not help.
+bool IsSizeRefusal(const Error& error) {
+  return error.code == wire::MEMORY_FULL &&
+         error.message.find("smaller request") != std::string::npos;
+}
 
 bool IsRetryable(wire::ErrorCode code) {
   return code == wire::OVERLOADED || code == wire::UNAVAILABLE || code == wire::DISK_FULL ||
@@ -100,7 +111,7 @@ Transport::Transport(asio::io_context& io_context, ClientOptions options)
   for (const Endpoint& endpoint : options_.endpoints) {
     pools_.push_back({endpoint, asio::steady_timer(io_context, Clock::time_point::max())});
     pools_.back().monitor = std::make_shared<LivenessMonitor>(
-        io_context, endpoint,
+        io_context, endpoint, options_.attempt_timeout,
         std::bind_front(&Transport::HandleSilence, this, std::ref(pools_.back())));
   }
 }
@@ -150,15 +161,18 @@ void Transport::ProbeIfDue(Pool& pool) {
       });
 }
 
-// Fails the pending attempts, unless their retries would find no other endpoint.
+// Fails the pending attempts. If their retries would find no other endpoint, they continue until
+// the retry timeout.
 void Transport::HandleSilence(Pool& pool, Duration silence) {
   const auto is_alternative = [&](const Pool& other) {
     return &other != &pool && other.health != Health::kUnresponsive;
   };
-  if (std::ranges::none_of(pools_, is_alternative)) return;
-  for (HttpConnection& connection : pool.busy_connections) {
-    if (!pool.streaming_connections.contains(&connection)) connection.Expire(silence);
+  if (std::ranges::none_of(pools_, is_alternative)) {
+    silence = std::max({silence, options_.attempt_timeout, options_.retry_timeout});
+    if (pool.monitor->silence() <= silence) return;
+    ++silence_timeout_count_;
   }
+  for (HttpConnection& connection : pool.busy_connections) connection.Expire(silence);
 }
 
 void Transport::ReportFailure(Pool& pool, const HttpConnection& connection, const Error& error) {
@@ -237,10 +251,8 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   if (idle.empty()) idle.emplace_front(io_context_, pool.endpoint);
   const auto connection = idle.begin();
   busy.splice(busy.begin(), idle, connection);
-  if (request.consume_body) pool.streaming_connections.insert(&*connection);
   const std::string sent_generation = generation_;
   Result<HttpResponse> response = co_await connection->Send(request, timeout, sent_generation);
-  pool.streaming_connections.erase(&*connection);
   ReleaseConnection(pool, connection);
 
   if (!response) {
@@ -281,10 +293,19 @@ bool Transport::RecordGeneration(const HttpResponse& response, std::string_view 
 asio::awaitable<Result<HttpResponse>> Transport::SendAttempt(const HttpRequest& request,
                                                              Routing routing, Duration& timeout) {
   Pool& pool = SelectPool(routing);
-  const bool is_monitored = pools_.size() > 1 && !request.consume_body;
+  bool is_monitored =
+      pools_.size() > 1 || timeout > std::max(options_.attempt_timeout, options_.retry_timeout);
   if (is_monitored) pool.monitor->AddRequest(request.body.size());
-  Result<HttpResponse> response = co_await SendToPool(pool, request, timeout);
-  if (is_monitored) pool.monitor->RemoveRequest(request.body.size());
+  const auto stop_monitoring = [&] {
+    if (std::exchange(is_monitored, false)) pool.monitor->RemoveRequest(request.body.size());
+  };
+  const std::optional<HttpRequest> stream_request = GuardStream(request, [&](const HttpResponse&) {
+    stop_monitoring();
+    return true;
+  });
+  const HttpRequest& sent_request = stream_request ? *stream_request : request;
+  Result<HttpResponse> response = co_await SendToPool(pool, sent_request, timeout);
+  stop_monitoring();
   if (!response && !is_closed_ && options_.on_attempt_error) {
     options_.on_attempt_error(response.error());
   }
@@ -303,13 +324,8 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
       if (!is_accepted) is_accepted = !request.verifies_floor || AcceptSender(response);
       return *is_accepted;
     };
-    std::optional<HttpRequest> stream_request;
-    if (request.consume_body) {
-      stream_request = request;
-      stream_request->consume_body = [&](HttpResponse& response) {
-        return accept_sender(response) && request.consume_body(response);
-      };
-    }
+    const std::optional<HttpRequest> stream_request = GuardStream(request, accept_sender);
+    const uint64_t silence_timeout_count = silence_timeout_count_;
     const HttpRequest& sent_request = stream_request ? *stream_request : request;
     Result<HttpResponse> response =
         co_await SendAttempt(sent_request, Routing::kFewestPending, timeout);
@@ -318,8 +334,9 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
       if (stream_request) continue;
     }
     if (response || !IsRetryable(response.error().code)) co_return response;
-    const auto delay =
-        !can_retry || can_retry(state) ? ScheduleRetry(state, response.error()) : std::nullopt;
+    const bool may_retry =
+        silence_timeout_count == silence_timeout_count_ && (!can_retry || can_retry(state));
+    const auto delay = may_retry ? ScheduleRetry(state, response.error()) : std::nullopt;
     if (!delay && IsSizeRefusal(response.error())) co_return response;
     if (!delay) co_return Error{wire::UNAVAILABLE, response.error().message};
     asio::steady_timer timer(io_context_, *delay);

@@ -25,6 +25,8 @@ struct RetryState {
 };
 
 bool IsRetryable(wire::ErrorCode code);
+// True if a node lacks the memory for a request of this size, so that only a smaller one helps.
+bool IsSizeRefusal(const Error& error);
 
 class Transport : public std::enable_shared_from_this<Transport> {
  public:
@@ -94,8 +96,6 @@ class Transport : public std::enable_shared_from_this<Transport> {
     bool is_opening_connections = false;
     std::list<HttpConnection> idle_connections;
     std::list<HttpConnection> busy_connections;
-    // The busy ones that stream a response. A silence does not end them: an export cannot resume.
-    std::set<const HttpConnection*> streaming_connections;
     std::shared_ptr<LivenessMonitor> monitor;
     Health health = Health::kHealthy;
     std::chrono::steady_clock::time_point next_probe_time;
@@ -134,6 +134,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   // The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.
   std::string generation_;
   uint64_t retry_count_ = 0;
+  // Increases when the last responsive endpoint has been silent for the retry timeout.
+  uint64_t silence_timeout_count_ = 0;
   bool has_response_ = false;
   bool is_closed_ = false;
 };
