@@ -79,9 +79,9 @@ void ReadFile(ImportOptions options, SiteNameCollector collector,
               const std::atomic<bool>& has_failed, LoadedTree& tree) try {
   options.UseSiteNameCollector(collector);
   InputFile input(tree.side.path);
-  options.csv.is_pipe = !input.is_seekable();
+  options.csv.is_pipe = input.is_pipe();
   ReadLinks(input, options.csv, has_failed, *tree.links);
-  if (options.csv.is_pipe) CheckPipeHasNoRevisedName(collector);
+  if (!input.is_seekable()) CheckPipeHasNoRevisedName(collector);
   if (!collector.TakeRevisedName().empty()) {
     input.Rewind();
     tree.links.emplace(tree.side.path);

@@ -79,7 +79,7 @@ class FileImport {
       throw InputError("--resume excludes --job '', which disables resuming");
     }
     InputFile input(options_.path);
-    options_.csv.is_pipe = !input.is_seekable();
+    options_.csv.is_pipe = input.is_pipe();
     if (input.is_seekable()) {
       ProgressReporter progress("validating");
       file_rows_ = ValidateCsvFile(input, options_.csv, [&](uint64_t row_count) {
@@ -150,7 +150,7 @@ class FileImport {
       remaining_count -= rows.size();
     }
     job_->CheckResumedRows();
-    if (options_.is_atomic && !reader.IsAtEnd()) {
+    if (options_.is_atomic && !ReadRows(reader, 1).empty()) {
       throw InputError(fmt::format(
           "an interrupted run without --atomic has stored {} rows of this input; pass --restart to "
           "apply all rows as one request, or omit --atomic to resume",
@@ -209,11 +209,12 @@ class FileImport {
     return file_rows_ ? std::nullopt : std::optional(site_count - rows.row_count);
   }
 
-  // Of a pipe, enough rows to choose a bulk run, or else to check the first request.
+  // Of a pipe, enough rows to choose a bulk run. A user who has chosen both the mode and the size
+  // of the requests wants each one sent when it is complete.
   size_t GetPrefetchedRowCount() const {
     if (file_rows_) return 0;
     if (options_.is_atomic) return kMaxUpdatesPerRequest + 1;
-    return options_.is_bulk ? options_.rows_per_request.value_or(kRowsPerBulkRequest)
+    return options_.is_bulk ? options_.rows_per_request.value_or(kMinBulkRowCount)
                             : kMinBulkRowCount;
   }
 

@@ -121,7 +121,7 @@ CLI::Option* AddSitesFileOptions(CLI::App& command, SitesFileFlags& flags,
 GeoJsonFormatter::GeoJsonFormatter(const SitesFileFlags& flags) try {
   InputFile input(flags.path);
   writer_.emplace(input.stream(), flags.layout, flags.encoding, flags.drops_leading_zeros,
-                  /*is_pipe=*/!input.is_seekable());
+                  input.is_pipe());
 } catch (const InputError& error) {
   throw InputError(fmt::format("{}: {}", flags.path, error.what()));
 }

@@ -29,7 +29,7 @@ bool IsColumnTitle(std::string_view text) {
 // Stops once `sites` is certain to exceed the limit.
 void ReadSiteFile(const SiteListFlags& flags, std::vector<SiteText>& sites) try {
   InputFile file(flags.path);
-  CsvTokenizer tokenizer(file.stream(), flags.encoding, /*is_pipe=*/!file.is_seekable());
+  CsvTokenizer tokenizer(file.stream(), flags.encoding, file.is_pipe());
   tokenizer.set_delimiter('\t');  // A name may have a comma, but no tab.
   while (sites.size() <= kMaxSitesPerQuery + 1 && tokenizer.ReadRecord()) {
     const std::span<const std::string_view> fields = tokenizer.fields();

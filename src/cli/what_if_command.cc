@@ -21,15 +21,15 @@ std::vector<Update> ReadScenario(const ClientOptions& client_options, ImportOpti
                                  SiteNameCollector& site_names) try {
   options.UseSiteNameCollector(site_names);
   InputFile input(options.path);
-  options.csv.is_pipe = !input.is_seekable();
+  options.csv.is_pipe = input.is_pipe();
   if (input.is_seekable()) ValidateCsvFile(input, options.csv, CheckRowCount);
   CsvReader reader(input.stream(), options.csv);
   options.CheckLinkIdColumn(reader);
   std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest + 1);
   if (updates.empty()) throw InputError("the input has no rows");
   CheckRowCount(updates.size());
-  if (options.csv.is_pipe) CheckPipeHasNoRevisedName(site_names);
-  if (options.csv.is_pipe && reader.NeedsDistinctIds()) {
+  if (!input.is_seekable()) CheckPipeHasNoRevisedName(site_names);
+  if (!input.is_seekable() && reader.NeedsDistinctIds()) {
     std::vector<LinkId> ids(updates.size());
     std::ranges::transform(updates, ids.begin(), [](const Update& row) { return row.link.id; });
     DistinctLinkIds().AddIds(ids);

@@ -39,6 +39,7 @@ InputFile::InputFile(const std::string& path)
   struct stat status{};
   CheckSystemCall(fstat(descriptor_.get(), &status), "open");
   if (S_ISREG(status.st_mode)) byte_count_ = status.st_size;
+  is_pipe_ = !is_seekable();
   // The default 64 KiB would stall the producer while a block is parsed.
   if (S_ISFIFO(status.st_mode)) fcntl(descriptor_.get(), F_SETPIPE_SZ, 1 << 20);
   XXH3_64bits_reset(&hasher_->state);

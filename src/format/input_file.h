@@ -28,6 +28,8 @@ class InputFile : private std::streambuf {
 
   // Supports only read().
   std::istream& stream() { return stream_; }
+  // Also for a compressed pipe, whose producer may have failed although gzip has completed.
+  bool is_pipe() const { return is_pipe_; }
   bool is_seekable() const { return byte_count_.has_value(); }
   // Returns a hash of the decompressed bytes that were read before the first call.
   uint64_t FinishHash();
@@ -62,6 +64,7 @@ class InputFile : private std::streambuf {
   std::string_view unread_;                // A suffix of the bytes in `buffer_`.
   std::vector<uint64_t> block_checksums_;  // Only of a seekable input.
   bool is_compressed_ = false;
+  bool is_pipe_ = false;
   z_stream inflater_{};  // Its total_in is 0 between two members.
   std::unique_ptr<Hasher> hasher_;
   bool is_hashing_ = true;

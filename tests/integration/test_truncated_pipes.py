@@ -34,6 +34,10 @@ def test_last_row_of_a_pipe_needs_a_line_end(start_cluster, tmp_path):
         "cat graph.csv | spantree apply /dev/stdin --no-bulk --batch-rows 1 --job ''",
         "iconv -t utf-16 graph.csv | spantree import - --encoding utf-16",
         "spantree import <(cat graph.csv)",
+        "gzip < graph.csv | spantree import -",
+        "gzip < graph.csv | spantree what-if -",
+        "gzip < graph.csv | spantree diff -",
+        "spantree export --sites <(gzip < sites.csv)",
         "mkfifo fifo; cat graph.csv > fifo & spantree import fifo",
         "spantree export --sites <(cat sites.csv)",
         "spantree verify <(cat graph.csv)",
@@ -47,7 +51,8 @@ def test_last_row_of_a_pipe_needs_a_line_end(start_cluster, tmp_path):
         "(cat graph.csv && echo) | iconv -t utf-16 | spantree import - --encoding utf-16",
         "spantree import graph.csv",
         "spantree import - < graph.csv",
-        "gzip < graph.csv | spantree import -",
+        "(cat graph.csv && echo) | gzip | spantree import -",
+        "gzip < graph.csv > graph.csv.gz; spantree import graph.csv.gz",
         "spantree export --sites sites.csv",
     ]:
         result = run_shell(cluster, tmp_path, script)

@@ -124,3 +124,26 @@ def test_signal_during_the_check_for_a_remaining_link_reports_the_rows(cluster, 
         errors = process.communicate(timeout=TIMEOUT_S)[1]
     assert process.returncode == 1
     assert "all 1 rows were acknowledged, but then: interrupted\na rerun applies all" in errors
+
+
+def test_rerun_of_an_atomic_file_ignores_its_final_blank_line(cluster, path):
+    path.write_text(path.read_text() + "\n")
+
+    def lose_write_response(target, forward):
+        response = forward()
+        return (403, [], b"") if target.startswith("/v1/updates") else response
+
+    with start_apply(cluster, lose_write_response, path) as process:
+        assert process.wait(TIMEOUT_S) == 1
+    rerun = cluster.run_command("apply", "--atomic", path)
+    assert rerun.returncode == 0, rerun.stderr
+    assert cluster.fetch_json(0)["version"] == 1
+
+
+@pytest.mark.parametrize("flag", ["--bulk", "--no-bulk"])
+def test_first_million_rows_of_a_pipe_are_validated_in_either_mode(cluster, flag):
+    rows = "".join(f"{index},1,2,3\n" for index in range(150_000))
+    text = f"link_id,site_a,site_b,cost\n{rows}150000,1,2,x\n"
+    result = cluster.run_command("import", "-", flag, input=text)
+    assert result.returncode == 1 and "no row was stored" in result.stderr
+    assert cluster.fetch_json(0, "/v1/status")["version"] == 0
