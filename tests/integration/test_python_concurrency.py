@@ -69,7 +69,7 @@ def test_fork_inherits_no_lock_watch_or_pending_update(start_cluster):
         assert [next(changes).version, next(changes).version] == [2, 3]
 
     # The sending thread blocks on this lock after its request, so the next update stays queued.
-    lock = client._reader._floor_lock.get_value()
+    lock = client._reader._lock.get_value()
     with ThreadPoolExecutor(1) as lock_holder:
         lock_holder.submit(lock.acquire).result()
         try:

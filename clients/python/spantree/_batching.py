@@ -16,7 +16,7 @@ from typing import Any, Generic, TypeVar
 
 from . import _model as model
 from ._errors import SpantreeError, WriteError
-from ._process import ProcessLocal, get_process_key, start_thread
+from ._process import ProcessLocal, get_process_key, release_lock_on_error, start_thread
 from ._reader import EncodedQuery, encode_query
 from ._updates import ROWS_PER_BATCH, encode_single_update
 from ._writer import Writer
@@ -38,7 +38,7 @@ class _Batch:
         self.outcomes: Sequence[Any] | None = None
         self._process_key = get_process_key()
         self._thread = thread
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._waiters: list[SimpleQueue[None]] = []
         self._callbacks: list[Callable[[], object]] = []
 
@@ -74,6 +74,7 @@ class _Batch:
                     raise concurrent.futures.TimeoutError from None
         return outcomes
 
+    @release_lock_on_error
     def _append_if_pending(self, entries: list[Any], entry: object) -> bool:
         if self.outcomes is not None:
             return False
@@ -128,12 +129,13 @@ class _BatchQueue:
     def __init__(self, send_batch: SendBatch) -> None:
         self._send_batch = send_batch
         self._send_lock = threading.Lock()  # Held during a request, and acquired before _lock.
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._unsent_batches: collections.deque[tuple[_Batch, list[Any]]] = collections.deque()
         self._current_batch: _Batch | None = None
         self._sent_batches: collections.deque[_Batch] = collections.deque()  # Awaiting callbacks.
         self._thread: threading.Thread | None = None
 
+    @release_lock_on_error
     def submit_item(self, item: object) -> PendingResult[Any]:
         with self._lock:
             if self._thread is None:
@@ -176,6 +178,7 @@ class _BatchQueue:
         while batch.outcomes is None:
             self._send_next_batch()
 
+    @release_lock_on_error
     def _get_last_batch(self) -> _Batch | None:
         with self._lock:
             return self._unsent_batches[-1][0] if self._unsent_batches else self._current_batch

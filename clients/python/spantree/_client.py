@@ -12,6 +12,7 @@ from ._reader import Reader, ReadOptions
 from ._snapshot import Snapshot, create_snapshot, diff_trees, list_snapshots, open_snapshot
 from ._source_writer import SourceWriter, decode_source, format_source_path
 from ._sources import Columns
+from ._text_checks import NameCheck
 from ._transport import Transport
 from ._tree_reads import TreeReads, encode_link_ids
 from ._updates import EncodedUpdates
@@ -25,10 +26,11 @@ def _encode_graph(
     first_link_id: int | None,
     replace: bool,
     is_atomic: bool,
+    accepts_name: NameCheck,
 ) -> tuple[EncodedUpdates, range]:
     """Returns the puts, and those of their link ids that must not be in use."""
     first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-    updates = EncodedUpdates(links, columns or {}, first_id, is_atomic)
+    updates = EncodedUpdates(links, columns or {}, first_id, is_atomic, accepts_name)
     if first_link_id is not None and updates.numbered_count < len(updates.objects):
         raise ValueError(
             "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
@@ -123,7 +125,10 @@ class Client(TreeReads):
         `literal_names` accepts new site names that resemble a missing value or an id, such as NA.
         `atomic` is as for apply_updates.
         """
-        updates, unused_ids = _encode_graph(links, columns, first_link_id, replace, atomic)
+        accepts_name = self._writer.make_name_check(literal_names)
+        updates, unused_ids = _encode_graph(
+            links, columns, first_link_id, replace, atomic, accepts_name
+        )
         self._write_order.select_queue(None)
         return self._writer.write_graph(updates, unused_ids, literal_names)
 
@@ -140,7 +145,8 @@ class Client(TreeReads):
         They apply in order and exactly once, and each 100,000 atomically. With `atomic`, up to
         1,000,000 are stored as one request, or none. Raises WriteError.
         """
-        encoded = EncodedUpdates(updates, columns or {}, None, atomic)
+        accepts_name = self._writer.make_name_check(literal_names)
+        encoded = EncodedUpdates(updates, columns or {}, None, atomic, accepts_name)
         self._write_order.select_queue(None)
         return self._writer.write_rows(
             encoded.objects, literal_names, encoded.site_texts, is_atomic=atomic
@@ -163,12 +169,15 @@ class Client(TreeReads):
         as for put_links.
         """
         options = ReadOptions(min_version, consistency)
+        accepts_name = self._writer.make_name_check(literal_names)
         if first_link_id is None:
-            scenario = EncodedUpdates(updates, columns or {}, None, is_atomic=True)
+            scenario = EncodedUpdates(
+                updates, columns or {}, None, is_atomic=True, accepts_name=accepts_name
+            )
             unused_ids = range(0)
         else:
             scenario, unused_ids = _encode_graph(
-                updates, columns, first_link_id, replace, is_atomic=True
+                updates, columns, first_link_id, replace, is_atomic=True, accepts_name=accepts_name
             )
         if not scenario.objects:
             raise ValueError("updates is empty; expected at least one row")

@@ -1,14 +1,17 @@
 """State that one process owns: sockets, sessions, locks and threads."""
 
 import _thread
+import functools
 import os
 import queue
 import sys
 import threading
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
+from contextlib import suppress
+from typing import Any, Generic, TypeVar, cast
 
 Value = TypeVar("Value")
+Method = TypeVar("Method", bound=Callable[..., Any])
 
 _fork_count = 0
 
@@ -49,6 +52,26 @@ def start_thread(thread: threading.Thread) -> None:
     _thread.start_new_thread(call_start, ())
     if error := errors.get():
         raise error
+
+
+def release_lock_on_error(method: Method) -> Method:
+    """For a method that acquires the RLock `self._lock`, which may be in a ProcessLocal.
+
+    CPython 3.14 can raise KeyboardInterrupt after a `with` statement has acquired a lock, and
+    before its handler covers it. The method's callers must not hold the lock.
+    """
+
+    @functools.wraps(method)
+    def call_method(self: Any, *arguments: Any, **options: Any) -> Any:
+        try:
+            return method(self, *arguments, **options)
+        except BaseException:
+            lock = self._lock
+            with suppress(RuntimeError):  # This thread does not hold it.
+                (lock.get_value() if isinstance(lock, ProcessLocal) else lock).release()
+            raise
+
+    return cast(Method, call_method)
 
 
 class ProcessLocal(Generic[Value]):

@@ -15,7 +15,7 @@ from urllib.parse import quote, urlencode
 
 from . import _model as model
 from ._errors import LostVersionError, Retention, RetryableError, SpantreeError
-from ._process import ProcessLocal, get_process_key
+from ._process import ProcessLocal, get_process_key, release_lock_on_error
 from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
 from ._updates import EncodedUpdates, encode_updates_body, get_max_body_bytes
 from ._values import (
@@ -150,7 +150,7 @@ class Reader:
     ) -> None:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
-        self._floor_lock = ProcessLocal(threading.RLock)
+        self._lock = ProcessLocal(threading.RLock)
         self._staged_version = 0  # The floor omits it until its bulk run has ended.
         # The last one that is known to have every update up to both versions.
         self._generation = Generation()
@@ -160,16 +160,18 @@ class Reader:
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
 
+    @release_lock_on_error
     def raise_floor(self, version: int) -> None:
-        with self._floor_lock.get_value():
+        with self._lock.get_value():
             floor = self.version_floor or 0
             # Another thread may have raised the floor beyond the gap first.
             if min(floor, version) and abs(version - floor) >= _MIN_VERSION_GAP:
                 self._unverified_floors.add(min(floor, version))
             self.version_floor = max(version, floor)
 
+    @release_lock_on_error
     def record_staged_version(self, version: int) -> None:
-        with self._floor_lock.get_value():
+        with self._lock.get_value():
             self._staged_version = max(self._staged_version, version)
 
     def record_version_gaps(self, version_ranges: list[range]) -> bool:

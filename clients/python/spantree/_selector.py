@@ -23,7 +23,7 @@ from ._credentials import Credentials
 from ._discovery import Discovery, NodeList
 from ._endpoint import Endpoint, Url
 from ._errors import SpantreeError
-from ._process import register_fork_handlers, start_thread
+from ._process import release_lock_on_error, register_fork_handlers, start_thread
 
 # Bounds a client's connections and probes in a large cluster.
 _MAX_BALANCED_NODE_COUNT = 8
@@ -95,6 +95,7 @@ class NodeSelector:
         self._round_trip_s = math.inf
         self._probe_interval_s = _MIN_PROBE_INTERVAL_S
 
+    @release_lock_on_error
     def close_connections(self) -> None:
         with self._lock:
             self._condition.wait_for(
@@ -103,6 +104,7 @@ class NodeSelector:
         for node in self._nodes:
             node.close_connections()
 
+    @release_lock_on_error
     def select_node(self, may_be_stale: bool) -> Node:
         """`may_be_stale` marks a request that a partitioned node would answer."""
         if self._node_list is not self._discovery.node_list:
@@ -153,6 +155,7 @@ class NodeSelector:
         node.failure_time = time.monotonic()
         self._demote_node(node)
 
+    @release_lock_on_error
     def _demote_node(self, node: Node) -> None:
         node.is_healthy = False
         with self._lock:
@@ -161,6 +164,7 @@ class NodeSelector:
                 for nodes in (self._nodes, self._configured_nodes)
             )
 
+    @release_lock_on_error
     def _update_nodes(self, node_list: NodeList) -> None:
         with self._lock:
             previous_list, self._node_list = self._node_list, node_list

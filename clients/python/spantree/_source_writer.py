@@ -9,7 +9,7 @@ from urllib.parse import quote
 from . import _model as model
 from ._batching import WriteOrder
 from ._errors import WriteError
-from ._process import get_process_key
+from ._process import get_process_key, release_lock_on_error
 from ._sources import Columns
 from ._updates import EncodedUpdates
 from ._writer import Writer
@@ -58,7 +58,7 @@ class SourceWriter:
         self._writer = writer
         self._literal_names = literal_names
         self._write_order = write_order
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._process_key = get_process_key()
         self._resources = ExitStack()
         self._session, fields = self._resources.enter_context(
@@ -74,6 +74,7 @@ class SourceWriter:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    @release_lock_on_error
     def close(self) -> None:
         """Ends the writer's session. The source and its offset stay."""
         with self._lock:
@@ -90,7 +91,8 @@ class SourceWriter:
     ) -> model.WriteResult:
         """Like Client.apply_updates. The last request also stores `offset`, unless that is None."""
         with self._prepare_write(offset):
-            rows = EncodedUpdates(updates, columns or {}, None, atomic)
+            accepts_name = self._writer.make_name_check(self._literal_names)
+            rows = EncodedUpdates(updates, columns or {}, None, atomic, accepts_name)
         return self._run_write(
             lambda: self._writer.write_rows(
                 rows.objects,
@@ -113,7 +115,8 @@ class SourceWriter:
     ) -> model.WriteResult:
         """Like Client.put_links, with its bulk path, for links with ids. See apply_updates."""
         with self._prepare_write(offset):
-            rows = EncodedUpdates(links, columns or {}, 1, atomic)
+            accepts_name = self._writer.make_name_check(self._literal_names)
+            rows = EncodedUpdates(links, columns or {}, 1, atomic, accepts_name)
             if rows.numbered_count:
                 raise ValueError("the links of a source need a link_id")
         return self._run_write(
@@ -138,6 +141,7 @@ class SourceWriter:
             self._has_refused_input = True
             raise
 
+    @release_lock_on_error
     def _run_write(
         self, write: Callable[[], model.WriteResult], offset: str | None
     ) -> model.WriteResult:

@@ -14,6 +14,7 @@ from ._extra_columns import ExtraColumn, is_text_title, map_titles_to_kinds
 from ._model import Delete, Link, Put, Reprice
 from ._row_checks import EdgeKeyCheck, FieldCountCheck, TableError, WidenedFloatCheck
 from ._split_costs import SplitCostCheck
+from ._text_checks import NameCheck, TextCheck
 from ._values import decode_site
 
 # A row is a sequence of these five fields. The aliases are those of CSV files.
@@ -127,6 +128,11 @@ class _Layout:
         found_titles = _find_titles(titles, columns)
         _check_titles(titles, found_titles, columns, is_graph)
         self.field_titles = found_titles
+        first_title = titles[0] if titles else None
+        # The index of the site field in the first column, where totals and comments begin.
+        self.first_site_index = next(
+            (index for index in (2, 3) if titles and found_titles[index] == first_title), None
+        )
         # The title of each field or None, and its value in the second case.
         self.fields = list(zip(found_titles, _ABSENT_FIELD_VALUES))
         # The index of a field, and a title of that field which another title takes precedence over.
@@ -162,7 +168,9 @@ class _Layout:
             self.split_cost_check = check if check.titles else None
 
 
-def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+def _read_data_frame(
+    frame: Any, columns: Columns, is_graph: bool, accepts_name: NameCheck
+) -> Iterator[Sequence[Any]]:
     if len(frame) == 0:
         return iter(())
     index_titles = [title for title in frame.index.names if title and title not in frame]
@@ -182,6 +190,8 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
             series.append([default] * len(frame))
         else:
             series.append(read_column(get_columns(title)[0], is_cost=name == "cost"))
+    has_texts = any(str in set(map(type, values)) for values in series[2:])
+    text_rows = zip(*series) if has_texts else ()
     for extra_column in layout.extra_columns:
         for column in get_columns(extra_column.title):
             if extra_column.kind:
@@ -196,6 +206,10 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
 
     def iterate_rows() -> Iterator[Sequence[Any]]:
         yield from zip(*series)
+        text_check = TextCheck(accepts_name, delimiter=None)
+        for fields in text_rows:
+            text_check.add_row(fields, layout.first_site_index)
+        text_check.check_rows()
         if check := layout.split_cost_check:
             checked_columns = [get_columns(title)[0].tolist() for title in check.titles]
             for operation, *values in zip(series[0], *checked_columns):
@@ -216,6 +230,7 @@ class _MappingReader:
         self._extra_columns: dict[Any, ExtraColumn] = {}
         self.layouts: dict[tuple[Any, ...], _Layout] = {}
         self.last_field_titles: list[Any] = []
+        self.last_first_site_index: int | None = None
         # By field: the titles that rows use for it, and the shadowed ones with another value.
         self._titles = [(set[Any](), set[Any]()) for _ in _FIELD_ALIASES]
 
@@ -223,6 +238,7 @@ class _MappingReader:
         if (layout := self.layouts.get(titles := tuple(values))) is None:
             layout = self.layouts[titles] = self._create_layout(titles)
         self.last_field_titles = layout.field_titles
+        self.last_first_site_index = layout.first_site_index
         fields = [default if title is None else values[title] for title, default in layout.fields]
         for index, title in layout.shadowed_titles:
             unused = self._titles[index][1]
@@ -340,7 +356,9 @@ def _check_unmapped_values(row: Sequence[Any], columns: Columns) -> None:
                 )
 
 
-def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+def _read_rows(
+    rows: Iterable[Any], columns: Columns, is_graph: bool, accepts_name: NameCheck
+) -> Iterator[Sequence[Any]]:
     mappings = _MappingReader(columns, is_graph)
     edges = _EdgeReader(columns, is_graph)
     titles = [title for title in columns.values() if title is not None]
@@ -349,6 +367,8 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
     ]
     key_check, float_check = EdgeKeyCheck(), WidenedFloatCheck()
     field_count_check = FieldCountCheck(is_dict_reader=isinstance(rows, csv.DictReader))
+    delimiter = rows.reader.dialect.delimiter if isinstance(rows, csv.DictReader) else None
+    text_check = TextCheck(accepts_name, delimiter)
     row_count, has_put_object, is_from_pandas = 0, False, False
     for row in rows:
         fields: Sequence[Any]
@@ -374,6 +394,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)
             field_count_check.add_row(row_count, row, fields[0], mappings.last_field_titles)
+            text_check.add_row(fields, mappings.last_first_site_index)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
             is_from_pandas |= type(row).__name__ == "Pandas"
@@ -388,10 +409,11 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
     if titles and has_put_object and not mappings.layouts and not edges.layouts:
         raise TableError(f"columns has the titles {titles}, but the rows are Put or Link objects")
     field_count_check.check_rows()
-    if not isinstance(rows, csv.DictReader) or rows.reader.dialect.delimiter == ",":
+    if delimiter in (None, ","):
         mappings.check_split_costs()
     key_check.check_rows(row_count)
     float_check.check_rows(is_from_pandas)
+    text_check.check_rows()
 
 
 def _check_distinct_sites(nodes: Collection[Any]) -> None:
@@ -421,7 +443,9 @@ def _read_edge_view(view: Any, columns: Columns) -> Iterator[tuple[Any, Any, dic
             yield edge[0], edge[1], {data if "cost" in columns else "cost": edge[2]}
 
 
-def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+def read_source(
+    source: Any, columns: Columns, is_graph: bool, accepts_name: NameCheck
+) -> Iterator[Sequence[Any]]:
     """Yields (op, link_id, site_a, site_b, cost). With `is_graph` the rows need no op."""
     if unknown_fields := columns.keys() - _FIELD_ALIASES.keys():
         raise ValueError(f"columns has the keys {unknown_fields}; expected {list(_FIELD_ALIASES)}")
@@ -430,7 +454,7 @@ def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Seque
     # A pandas object also has its labels as attributes, so its type decides.
     if hasattr(type(source), "iloc"):
         if source.ndim == 2:
-            return _read_data_frame(source, columns, is_graph)
+            return _read_data_frame(source, columns, is_graph, accepts_name)
     elif _is_edge_view(edges := getattr(source, "edges", source)):
         source = _read_edge_view(edges, columns)
     elif isinstance(source, Mapping):
@@ -438,4 +462,4 @@ def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Seque
             f"the rows are one {type(source).__name__}, whose values would be ignored; pass an "
             "iterable of rows, a DataFrame or a graph"
         )
-    return _read_rows(source, columns, is_graph)
+    return _read_rows(source, columns, is_graph, accepts_name)

@@ -16,7 +16,7 @@ from ._credentials import Credentials
 from ._discovery import Discovery
 from ._endpoint import ConnectError, Url, is_confidential
 from ._errors import RetryableError, SpantreeError
-from ._process import ProcessLocal
+from ._process import ProcessLocal, release_lock_on_error
 from ._selector import NodeSelector
 
 Content = TypeVar("Content")
@@ -86,7 +86,7 @@ class Transport:
         self._has_connected = False
         # The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.
         self._generation = ""
-        self._generation_lock = ProcessLocal(threading.RLock)
+        self._lock = ProcessLocal(threading.RLock)
 
     def close_connections(self) -> None:
         self._selector.get_value().close_connections()
@@ -181,6 +181,7 @@ class Transport:
             state.start_time += download_s
         raise failure
 
+    @release_lock_on_error
     def _record_generation(self, headers: Any, sent_generation: str) -> None:
         """Raises RetryableError if `headers` may be from a generation that the client has left."""
         if (generation_id := headers["Spantree-Generation-Id"]) is None:
@@ -189,7 +190,7 @@ class Transport:
         generation = "" if generation_id == "0" else f"{cluster_id}/{generation_id}"
         if generation == self._generation:
             return
-        with self._generation_lock.get_value():
+        with self._lock.get_value():
             # The node has only checked that its generation continues `sent_generation`.
             if self._generation not in (sent_generation, generation):
                 message = (

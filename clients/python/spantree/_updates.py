@@ -6,6 +6,7 @@ from typing import Any
 from ._model import Delete, Put, Reprice, Update
 from ._row_checks import TableError
 from ._sources import NO_LINK_ID, Columns, read_source
+from ._text_checks import NameCheck
 from ._transport import MAX_BODY_BYTES, MAX_UPDATES_BODY_BYTES
 from ._values import convert_id, encode_site, format_cost
 
@@ -56,7 +57,12 @@ def _check_unused(operation: str, **values: Any) -> None:
 
 class EncodedUpdates:
     def __init__(
-        self, source: Any, columns: Columns, first_link_id: int | None, is_atomic: bool = False
+        self,
+        source: Any,
+        columns: Columns,
+        first_link_id: int | None,
+        is_atomic: bool = False,
+        accepts_name: NameCheck = lambda name: False,
     ) -> None:
         """With `first_link_id` the source is a graph: only puts, with distinct ids or none.
 
@@ -68,7 +74,7 @@ class EncodedUpdates:
         self.numbered_count = 0
         self._first_link_id = first_link_id
         self._link_ids: set[int] = set()
-        rows = read_source(source, columns, is_graph=first_link_id is not None)
+        rows = read_source(source, columns, first_link_id is not None, accepts_name)
         try:
             for row in itertools.islice(rows, MAX_ROWS_PER_REQUEST + 1 if is_atomic else None):
                 self.objects.append(self._encode_row(*row))

@@ -5,6 +5,7 @@ import json
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from typing import Any
+from unicodedata import normalize
 from urllib.parse import quote
 
 from . import _model as model
@@ -12,6 +13,7 @@ from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
+from ._text_checks import NameCheck
 from ._transport import RetryState, Transport
 from ._updates import ROWS_PER_BATCH, EncodedUpdates, encode_updates_body, get_max_body_bytes
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
@@ -57,6 +59,18 @@ class Writer:
 
     def delete_source(self, path: str) -> None:
         self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
+
+    def make_name_check(self, literal_names: bool) -> NameCheck:
+        """The check fetches the stored names at most once."""
+
+        @functools.cache
+        def fetch_names() -> set[str]:
+            with self._raise_as_write_error():
+                return {site["name"] for site in self._reader.fetch_json("/v1/sites")["sites"]}
+
+        return lambda name: (
+            literal_names or not fetch_names().isdisjoint([name, normalize("NFC", name)])
+        )
 
     def make_error(
         self, cause: SpantreeError, stored_count: int, version: int, unknown_count: int = 0
