@@ -25,7 +25,8 @@ void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
   }
   if (message.ByteSizeLong() <= kMaxUnfragmentedBytes) {
     wire::Message envelope;
-    if (message.has_append_response()) {
+    // An exit notice has term 0, and does not go to the leader.
+    if (message.has_append_response() && message.term() != 0) {
       distributor_.subscribers().TakeRenewals(*envelope.mutable_log());
     }
     *envelope.mutable_log()->mutable_raft() = std::move(message);

@@ -30,7 +30,12 @@ std::optional<ResumeToken> Activation::MakeToken(Term durable_term, const RaftLo
   if (!incarnation_ || index < std::max(incarnation_->index, log.GetSnapshotIndex())) {
     return std::nullopt;
   }
-  return ResumeToken{*incarnation_, durable_term, log.GetHeader(index).GetPosition(),
+  // A recovery election without this member, or the list that adds it again, gives the node a new
+  // incarnation although this boot stays active. Any later boot gets a still later one.
+  const LogPosition incarnation =
+      is_resumed_ ? *incarnation_
+                  : std::max(*incarnation_, log.GetIncarnations(index).GetLatestIncarnation(self_));
+  return ResumeToken{incarnation, durable_term, log.GetHeader(index).GetPosition(),
                      log.GetTimeline(index).id()};
 }
 

@@ -20,9 +20,13 @@ void IncarnationTable::RecordCommand(LogPosition position, const wire::LogComman
   for (const NodeId node : ListLogMembers(members)) incarnations_.try_emplace(node, position);
 }
 
-bool IncarnationTable::IsRetired(NodeId node, LogPosition incarnation) const {
+LogPosition IncarnationTable::GetLatestIncarnation(NodeId node) const {
   const auto latest = incarnations_.find(node);
-  return latest != incarnations_.end() && latest->second > incarnation;
+  return latest == incarnations_.end() ? LogPosition() : latest->second;
+}
+
+bool IncarnationTable::IsRetired(NodeId node, LogPosition incarnation) const {
+  return GetLatestIncarnation(node) > incarnation;
 }
 
 EncodedIncarnations IncarnationTable::Encode() const {

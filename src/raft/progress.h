@@ -20,6 +20,8 @@ struct Progress {
   static constexpr int kMaxSilentTicks = 9;
 
   bool IsResponsive() const { return silent_ticks < kMaxSilentTicks; }
+  // Heartbeats need no disk, so a follower with a hung or full one stays responsive.
+  bool CanStoreEntries() const { return IsResponsive() && !is_storage_stalled; }
   bool IsWindowFull() const {
     return inflight.size() >= kMaxInflightRequests || inflight_bytes >= kMaxInflightBytes;
   }
@@ -38,7 +40,10 @@ struct Progress {
   bool is_storage_degraded = false;
   bool is_storage_stalled = false;
   bool is_stopping = false;
-  uint64_t exit_round = 0;  // The first confirmation round since `is_stopping`, or 0.
+  // Empty entries that show which voters can store an entry now, or 0. A stall is reported only
+  // after DiskActivity::kStallTimeout.
+  LogIndex exit_probe_index = 0;   // It follows `is_stopping`.
+  LogIndex grant_probe_index = 0;  // It follows the grant of a deposited token to this boot.
   int silent_ticks = 0;
 
   LogIndex next_index = 1;

@@ -40,6 +40,7 @@ Raft::Raft(RaftConfig config, StoredLog stored, HostTokens tokens)
 
 void Raft::HandleTick() {
   recent_commit_indexes_[++uptime_ticks_ % recent_commit_indexes_.size()] = commit_index_;
+  if (is_stopping_ && !deposit_) SendExitNotices();
   if (deposit_) {
     SendDeposit();
   } else if (IsLeader()) {
@@ -53,6 +54,7 @@ void Raft::HandleTick() {
 }
 
 void Raft::HandleMessage(NodeId sender, wire::RaftMessage message) {
+  RecordExitNotice(sender, message);
   if (HandleTokenMessage(sender, message)) return;
   if (message.term() > term() && !HasProspectiveTerm(message)) EnterTerm(message.term());
   if (message.has_vote_request()) {
@@ -126,6 +128,7 @@ void Raft::EnterTerm(Term term) {
   voted_for_.reset();
   unsent_vote_.reset();
   follower_ = {};
+  failed_pre_vote_.lacks_active_majority = false;
   BecomeFollower();
 }
 

@@ -31,6 +31,7 @@ struct FailedPreVote {
   std::vector<NodeId> silent_voters;  // Of a recovery election.
   bool is_unanimous = false;
   bool has_recovery_quorum = false;
+  bool lacks_active_majority = false;  // Even with the voters that refused.
 };
 
 struct RaftConfig {
@@ -91,8 +92,8 @@ class Raft {
   HostTokens GetHostTokens() const;
   // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
-  // So does one whose disk does not complete a read or write, once the others have nothing to
-  // store.
+  // So does one whose disk is full or does not complete a read or write, once the others have
+  // nothing to store. It counts toward no majority that must store an entry or a vote.
   void SetStorageStalled(bool is_stalled) { is_storage_stalled_ = is_stalled; }
   // The process is about to exit. No leader transfers its leadership to this member.
   void SetStopping();
@@ -140,7 +141,8 @@ class Raft {
   bool IsHandOverPending() const;
   // The last step before the exit, after SetStopping. The member may then fall silent.
   void StartTokenHandOver() { may_deposit_token_ = true; }
-  // True until the leader has permitted the exit or holds this member's token.
+  // True until a leader has permitted the exit or holds this member's token, or none can be
+  // elected.
   bool IsTokenHandOverPending() const;
   std::optional<NodeId> FindTokenHolder() const {
     return deposit_ ? std::optional(deposit_->holder) : std::nullopt;
@@ -166,14 +168,15 @@ class Raft {
   std::map<NodeId, LogIndex> GetMatchIndexes() const;
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
-  // True if every majority of responsive voters includes one whose disk is stalled.
+  // True if every majority of responsive, active voters includes one whose disk is stalled.
   bool IsQuorumStalled() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
-  // effect until the last list and an entry of this term are committed and witnessed.
-  // `max_lost_disk_count` is as in wire::LogMembers.
+  // effect until the last list and an entry of this term are committed and witnessed, and a
+  // majority can store the next list. `max_lost_disk_count` is as in wire::LogMembers.
   void ChangeMembers(const std::set<NodeId>& target, uint32_t max_lost_disk_count = 0);
   // It has no effect unless `successor` is a voter that keeps up, and is neither stalled nor
-  // stopping, nor for 1.7 s after a failure.
+  // stopping, nor for 1.7 s after a failure. Only a leader that is stopping or has degraded storage
+  // itself accepts a successor with degraded storage.
   void TransferLeadership(NodeId successor);
   // The same for the voter that is best suited, if there is one.
   void TransferToBestSuccessor();
@@ -195,6 +198,14 @@ class Raft {
     wire::TokenDeposit message;
   };
 
+  // The last announcement of a voter's exit.
+  struct ExitNotice {
+    uint64_t boot_nonce = 0;
+    uint64_t tick = 0;  // uptime_ticks_ at its arrival.
+  };
+
+  using FollowerPredicate = std::function<bool(NodeId, const Progress&)>;
+
   // raft.cc
   size_t GetQuorumSize() const { return GetMembers().voters_size() / 2 + 1; }
   wire::RaftMessage& AddMessage(NodeId destination);
@@ -210,6 +221,7 @@ class Raft {
   void AdvanceElectionTimer();
   bool HasLiveLeader() const;
   bool HasBusyLeader() const;
+  bool CanStoreVote() const;
   void StartPreVote();
   void StartElection(bool is_recovery);
   std::set<NodeId> ListRecoveryElectors() const;
@@ -243,7 +255,10 @@ class Raft {
   void MeasureLag();
 
   // raft_handover.cc
-  void AddExitVerdict(NodeId follower, Progress& progress, wire::AppendRequest& request);
+  void SendExitNotices();
+  void RecordExitNotice(NodeId sender, const wire::RaftMessage& message);
+  bool IsInOrderlyStop(NodeId node) const;
+  void AddExitVerdict(NodeId follower, const Progress& progress, wire::AppendRequest& request);
   void HandleExitVerdict(NodeId leader, const wire::AppendRequest& request);
   void SendDeposit();
   // Sees every message. Returns true if nothing else is to handle it.
@@ -255,10 +270,15 @@ class Raft {
   wire::Timeline MakeTimeline() const;
   void TrackFollower(NodeId node);
   void ProposeCommand(const wire::LogCommand& command);
+  LogIndex ProposeEmptyEntry();
+  size_t CountStoringVoters(const FollowerPredicate& is_eligible, LogIndex min_index = 0) const;
+  bool HasStoringMajority(LogIndex min_index = 0) const;
+  bool NeedsRecoveryElection() const;
   void CheckQuorum();
   void HandleAppendResponse(NodeId follower, const wire::RaftMessage& message);
   void TrackBoot(NodeId follower, const wire::RaftMessage& message);
   bool IsAdmitted(const Progress& progress) const;
+  bool MayBecomeActive(const Progress& progress) const;
   uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
   void AdvanceCommitIndex();
   bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const;
@@ -293,6 +313,7 @@ class Raft {
   Activation activation_{config_.self};
   TokenHolder token_holder_;
   std::optional<Deposit> deposit_;
+  std::map<NodeId, ExitNotice> exit_notices_;
   bool may_deposit_token_ = false;
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;

@@ -67,9 +67,13 @@ void Raft::RecordFailedPreVote() {
   failed_pre_vote_ = {};
   if (role_ != RaftRole::kPreCandidate) return;
   const RecoveryQuorum quorum = GetRecoveryQuorum();
+  const size_t active_count = std::ranges::count_if(votes_, [this](const auto& item) {
+    return item.second.is_active && IsVoter(GetMembers(), item.first);
+  });
   failed_pre_vote_ = {.silent_voters = quorum.ListSilentElectors(),
                       .is_unanimous = quorum.IsUnanimous(),
-                      .has_recovery_quorum = quorum.IsComplete()};
+                      .has_recovery_quorum = quorum.IsComplete(),
+                      .lacks_active_majority = active_count < GetQuorumSize()};
 }
 
 bool Raft::HasLiveLeader() const {
@@ -79,6 +83,9 @@ bool Raft::HasLiveLeader() const {
 bool Raft::HasBusyLeader() const {
   return leader_ && elapsed_ticks_ < kMaxBusyTicks && config_.is_process_alive(*leader_);
 }
+
+// A vote is written after all earlier batches. Without one, the stalled call may be a read.
+bool Raft::CanStoreVote() const { return !is_storage_stalled_ || GetWriteBatch().IsEmpty(); }
 
 void Raft::StartPreVote() {
   BecomeFollower();
@@ -155,6 +162,8 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
   const bool is_up_to_date = IsCandidateUpToDate(request);
   if (request.is_pre_vote()) {
     if (leader_ == candidate && message.term() > term()) BecomeFollower();  // It has stepped down.
+    // The election would wait for this vote. A silent member is left out, like a dead one.
+    if (!CanStoreVote()) return;
     ApplyLeaderSilence();
     const bool is_granted =
         message.term() > term() && is_up_to_date && !HasLiveLeader() && !HasBusyLeader();
@@ -257,6 +266,7 @@ void Raft::HandleVoteResponse(NodeId voter, const wire::RaftMessage& message) {
 
 void Raft::CountVotes() {
   if (role_ == RaftRole::kPreCandidate) {
+    if (!CanStoreVote()) return;
     if (HasActiveMajority() || ShouldStartRecovery()) StartElection(!HasActiveMajority());
   } else if (role_ == RaftRole::kCandidate && durable_hard_state_.term == term()) {
     const bool has_won = recovery_nonces_.empty()

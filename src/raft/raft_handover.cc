@@ -4,16 +4,55 @@
 // voters are a majority that is harmless, since they admit the member again. Otherwise the member
 // deposits its token with the leader, which it needs for a majority in any case. The next boot that
 // is rejoining gets the token back.
+//
+// After a deposit, no majority without the holder can use the token. That is the wrong choice if
+// the whole cluster is being stopped, so the member keeps its token if the majority is missing only
+// because other voters have just announced their exits. docs/log.md shows why no choice suits both.
 #include "raft/raft.h"
 
 namespace spantree {
 namespace {
 
 constexpr uint64_t kDepositTimeoutTicks = 20;
+// 60 s. A voter that has not returned this long after its exit counts as failed.
+constexpr uint64_t kOrderlyStopTicks = 1200;
 
 }  // namespace
 
-void Raft::SetStopping() { follower_.needs_response |= !std::exchange(is_stopping_, true); }
+void Raft::SetStopping() {
+  if (std::exchange(is_stopping_, true)) return;
+  follower_.needs_response = true;
+  SendExitNotices();
+}
+
+// Any voter may lead when the next one stops, so each gets the flags that the leader gets in every
+// response. Term 0 keeps a notice from counting as a response to a request.
+void Raft::SendExitNotices() {
+  for (const NodeId voter : GetMembers().voters()) {
+    if (voter == config_.self || voter == leader_) continue;
+    wire::RaftMessage& notice = AddMessage(voter);
+    notice.set_term(0);
+    notice.mutable_append_response()->set_is_stopping(true);
+    notice.mutable_append_response()->set_is_storage_stalled(is_storage_stalled_);
+  }
+}
+
+void Raft::RecordExitNotice(NodeId sender, const wire::RaftMessage& message) {
+  const auto notice = exit_notices_.find(sender);
+  const wire::AppendResponse& response = message.append_response();
+  // The exit of a member that could not resume is like a failure.
+  if (response.is_stopping() && !response.is_storage_stalled() && IsActiveSender(sender, message)) {
+    exit_notices_[sender] = {message.boot_nonce(), uptime_ticks_};
+  } else if (notice != exit_notices_.end() && message.boot_nonce() != 0 &&
+             message.boot_nonce() != notice->second.boot_nonce) {
+    exit_notices_.erase(notice);
+  }
+}
+
+bool Raft::IsInOrderlyStop(NodeId node) const {
+  const auto notice = exit_notices_.find(node);
+  return notice != exit_notices_.end() && uptime_ticks_ - notice->second.tick < kOrderlyStopTicks;
+}
 
 HostTokens Raft::GetHostTokens() const {
   return {activation_.MakeToken(durable_hard_state_.term, log_), token_holder_.deposits()};
@@ -21,22 +60,29 @@ HostTokens Raft::GetHostTokens() const {
 
 bool Raft::IsTokenHandOverPending() const {
   if (deposit_) return uptime_ticks_ < deposit_->end_tick;
-  return leader_ && !IsLeader() && !follower_.is_exit_permitted && !is_rejoining() &&
+  const bool may_get_verdict =
+      leader_ || (CanStoreVote() && !failed_pre_vote_.lacks_active_majority);
+  return may_get_verdict && !IsLeader() && !follower_.is_exit_permitted && !is_rejoining() &&
          IsVoter(GetMembers(), config_.self);
 }
 
-// A voter that has just failed still looks responsive, so only a new round shows a majority.
-void Raft::AddExitVerdict(NodeId follower, Progress& progress, wire::AppendRequest& request) {
-  if (progress.exit_round == 0) progress.exit_round = StartConfirmationRound();
-  size_t confirmed_count = 1;
-  size_t responsive_count = 1;
-  for (const auto& [node, other] : followers_) {
-    if (other.is_stopping || !IsVoter(GetMembers(), node)) continue;
-    confirmed_count += other.is_active && other.confirmation_round >= progress.exit_round;
-    responsive_count += other.IsResponsive() && (other.is_active || other.boot_nonce == 0);
-  }
-  if (is_stopping_ || confirmed_count >= GetQuorumSize()) return request.set_permits_exit(true);
-  if (responsive_count >= GetQuorumSize()) return;
+// A voter whose process or disk has just failed still looks healthy, so only a new entry shows a
+// majority. Until the others store it or are known to have failed, there is no verdict.
+void Raft::AddExitVerdict(NodeId follower, const Progress& progress, wire::AppendRequest& request) {
+  if (is_stopping_) return request.set_permits_exit(true);
+  if (progress.exit_probe_index == 0) return;
+  const size_t stopped_count = std::ranges::count_if(GetMembers().voters(), [&](NodeId node) {
+    return node != follower && IsInOrderlyStop(node);
+  });
+  const auto is_remaining = [this](NodeId node, const Progress& other) {
+    return (other.is_active || other.boot_nonce == 0) && !other.is_stopping &&
+           !IsInOrderlyStop(node);
+  };
+  const auto has_majority = [&](LogIndex min_index) {
+    return CountStoringVoters(is_remaining, min_index) + stopped_count >= GetQuorumSize();
+  };
+  if (has_majority(progress.exit_probe_index)) return request.set_permits_exit(true);
+  if (has_majority(/*min_index=*/0)) return;
   token_holder_.DiscardNonVoters(GetMembers());
   request.set_deposit_ticket(token_holder_.IssueTicket(follower));
   request.set_permits_exit(request.deposit_ticket() == 0);

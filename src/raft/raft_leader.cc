@@ -13,7 +13,7 @@ constexpr size_t kMaxRequestBytes = 1 << 20;
 constexpr int kQuorumTimeoutTicks = 7;
 
 bool CanSucceedLeader(const Progress& progress) {
-  return progress.is_active && !progress.is_storage_degraded && !progress.is_storage_stalled;
+  return progress.is_active && progress.CanStoreEntries() && !progress.is_storage_degraded;
 }
 
 }  // namespace
@@ -63,6 +63,11 @@ void Raft::ProposeCommand(const wire::LogCommand& command) {
   Propose(MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString()));
 }
 
+LogIndex Raft::ProposeEmptyEntry() {
+  ProposeCommand({});
+  return log_.GetLastIndex();
+}
+
 void Raft::Propose(Entry entry, bool is_urgent) {
   SPANTREE_CHECK(IsLeader() && entry.header.index == log_.GetLastIndex() + 1,
                  "index={} last_index={}", entry.header.index, log_.GetLastIndex());
@@ -81,6 +86,31 @@ bool Raft::MustYieldToFollowers() const {
   return successor_count >= GetQuorumSize();
 }
 
+// Counts this member and the eligible followers, if they are voters that have stored `min_index`
+// and can store a further entry. A decision that relies on a future commit must use this count.
+size_t Raft::CountStoringVoters(const FollowerPredicate& is_eligible, LogIndex min_index) const {
+  size_t count = !is_storage_stalled_ && log_.durable_index() >= min_index;
+  for (const auto& [follower, progress] : followers_) {
+    count += IsVoter(GetMembers(), follower) && progress.CanStoreEntries() &&
+             progress.match_index >= min_index && is_eligible(follower, progress);
+  }
+  return count;
+}
+
+bool Raft::HasStoringMajority(LogIndex min_index) const {
+  const auto is_active = [](NodeId, const Progress& progress) { return progress.is_active; };
+  return CountStoringVoters(is_active, min_index) >= GetQuorumSize();
+}
+
+// True if a stalled voter prevents the admission of the rejoining ones, and an election can omit
+// it. In any other stall the leader stays, since it still serves reads and can name the cause.
+bool Raft::NeedsRecoveryElection() const {
+  const size_t storing_count = CountStoringVoters([](NodeId, const Progress&) { return true; });
+  return IsQuorumStalled() &&
+         std::cmp_greater_equal(storing_count + GetMaxSilentVoterCount(GetMembers()),
+                                GetMembers().voters_size());
+}
+
 void Raft::CheckQuorum() {
   size_t live_count = 1;
   size_t successor_count = 0;
@@ -93,17 +123,15 @@ void Raft::CheckQuorum() {
     if (!IsVoter(GetMembers(), follower)) continue;
     const bool is_live = progress.silent_ticks <
                          (config_.is_process_alive(follower) ? kMaxBusyTicks : kQuorumTimeoutTicks);
-    // An admitted follower needs only time to catch up, and a new election would not help it.
-    live_count +=
-        is_live && (progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0);
-    if (!progress.IsResponsive() || !CanSucceedLeader(progress)) continue;
+    live_count += is_live && MayBecomeActive(progress);
+    if (!CanSucceedLeader(progress)) continue;
     ++successor_count;
     idle_successor_count += progress.match_index == progress.received_index;
     if (progress.is_stopping) continue;
     best_successor = std::max(
         best_successor, std::optional(std::tuple(is_live, progress.received_index, follower)));
   }
-  const bool must_step_down = live_count < GetQuorumSize() ||
+  const bool must_step_down = live_count < GetQuorumSize() || NeedsRecoveryElection() ||
                               (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
                               (is_storage_stalled_ && idle_successor_count >= GetQuorumSize());
   if (!must_step_down) return;
@@ -121,6 +149,10 @@ void Raft::HandleAppendResponse(NodeId follower, const wire::RaftMessage& messag
   Progress& progress = followers_.at(follower);
   const wire::AppendResponse& response = message.append_response();
   progress.RecordResponse(response);
+  if (progress.is_stopping && progress.exit_probe_index == 0 && IsVoter(GetMembers(), follower) &&
+      !is_stopping_ && !IsTransferringLeadership()) {
+    progress.exit_probe_index = ProposeEmptyEntry();
+  }
   if (response.rejected_sequence() > progress.rewind_sequence) {
     const LogPosition hint = DecodePosition(response.conflict_hint());
     // If even the snapshot's last entry does not match, the follower needs the snapshot.
@@ -146,7 +178,11 @@ void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
   // A new entry would make this leader refuse its successor.
   if (progress.is_active || progress.rejoin_index != 0 || IsTransferringLeadership()) return;
   // The entry could not be committed, and would retire a token that the follower has deposited.
-  if (GetActiveMembers().size() < GetQuorumSize()) return;
+  if (!HasStoringMajority()) return;
+  if (token_holder_.HasGrantedToken(follower, progress.boot_nonce)) {
+    if (progress.grant_probe_index == 0) progress.grant_probe_index = ProposeEmptyEntry();
+    if (!HasStoringMajority(progress.grant_probe_index)) return;
+  }
 
   wire::LogCommand command;
   command.mutable_rejoin()->set_node(follower);
@@ -158,6 +194,11 @@ void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
 bool Raft::IsAdmitted(const Progress& progress) const {
   return progress.is_recovery_voter ||
          (progress.rejoin_index != 0 && progress.rejoin_index <= commit_index_);
+}
+
+// True for a follower that is active, has not responded yet, or needs only time to catch up.
+bool Raft::MayBecomeActive(const Progress& progress) const {
+  return progress.is_active || progress.boot_nonce == 0 || IsAdmitted(progress);
 }
 
 // Returns the highest value that a majority of the voters has reached, counting only active ones.
@@ -220,12 +261,15 @@ std::vector<NodeId> Raft::ListStalledMembers() const {
   return members;
 }
 
-// False if every majority of responsive voters includes one with the fault.
+// False if every majority of responsive, active voters includes one with the fault.
 bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const {
   size_t healthy_count = !has_own_fault;
   size_t faulty_count = has_own_fault;
   for (const auto& [follower, progress] : followers_) {
-    if (!progress.IsResponsive() || !IsVoter(GetMembers(), follower)) continue;
+    if (!progress.IsResponsive() || !IsVoter(GetMembers(), follower) ||
+        !MayBecomeActive(progress)) {
+      continue;
+    }
     ++(progress.*has_fault ? faulty_count : healthy_count);
   }
   return faulty_count == 0 || healthy_count >= GetQuorumSize();

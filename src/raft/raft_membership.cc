@@ -65,7 +65,8 @@ void Raft::ChangeMembers(const std::set<NodeId>& target, uint32_t max_lost_disk_
     return !IsVoter(members, node) && !target.contains(node);
   };
   if (IsLastStepWitnessed()) members.clear_unwitnessed_voters();
-  if (CanChangeMembers() && IsStepSafe(members)) {
+  // A recovery election needs all voters while the last list has a target, committed or not.
+  if (CanChangeMembers() && HasStoringMajority() && IsStepSafe(members)) {
     members.mutable_target()->Assign(target.begin(), target.end());
     // No recovery election omits a voter until the target is cleared, which needs witnesses.
     members.set_max_lost_disk_count(max_lost_disk_count);
@@ -134,7 +135,8 @@ bool Raft::IsCaughtUp(NodeId node) const {
   const auto position = followers_.find(node);
   if (position == followers_.end()) return false;
   const Progress& progress = position->second;
-  return progress.is_active && progress.IsResponsive() && progress.match_index >= catch_up_index_;
+  return progress.is_active && progress.CanStoreEntries() &&
+         progress.match_index >= catch_up_index_;
 }
 
 // True if `node` could take over the leadership once it has caught up.
@@ -142,9 +144,11 @@ bool Raft::CanSucceed(NodeId node) const {
   const auto position = followers_.find(node);
   if (position == followers_.end() || !IsVoter(GetMembers(), node)) return false;
   const Progress& progress = position->second;
+  // It would step down at once, and may choose this member again.
+  if (progress.is_storage_degraded && !is_stopping_ && !IsStorageDegraded()) return false;
   // A new leader has not heard from every follower yet.
-  return progress.IsResponsive() && (progress.is_active || progress.boot_nonce == 0) &&
-         !progress.is_storage_stalled && !progress.is_stopping;
+  return progress.CanStoreEntries() && (progress.is_active || progress.boot_nonce == 0) &&
+         !progress.is_stopping;
 }
 
 std::optional<NodeId> Raft::FindCaughtUpTarget(bool is_voter) const {
@@ -193,7 +197,8 @@ void Raft::TransferToBestSuccessor() {
 
 bool Raft::IsHandOverPending() const {
   if (!IsLeader()) return role_ == RaftRole::kCandidate || uptime_ticks_ < redirect_end_tick_;
-  return std::ranges::any_of(GetMembers().voters(), std::bind_front(&Raft::CanSucceed, this));
+  return !IsQuorumStalled() &&
+         std::ranges::any_of(GetMembers().voters(), std::bind_front(&Raft::CanSucceed, this));
 }
 
 // The timeout follows the duration of the commit, or no transfer would complete on slow disks. The

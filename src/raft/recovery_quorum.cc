@@ -13,6 +13,16 @@ bool IsIntact(const wire::VoteResponse& response) {
 
 }  // namespace
 
+// The silent voters and the lost disks together must be fewer than a majority. The first election
+// and one during a member change need all electors.
+size_t GetMaxSilentVoterCount(const wire::LogMembers& members) {
+  if (members.max_lost_disk_count() == 0 || members.revision() == 0 || !members.target().empty()) {
+    return 0;
+  }
+  const size_t half_count = members.voters_size() / 2;
+  return half_count - std::min(half_count, GetMaxLostDiskCount(members));
+}
+
 std::vector<NodeId> RecoveryQuorum::ListSilentElectors() const {
   std::vector<NodeId> silent_electors;
   std::ranges::copy_if(electors_, std::back_inserter(silent_electors),
@@ -49,15 +59,8 @@ bool RecoveryQuorum::HasRefusal() const {
                              [](const auto& item) { return !item.second.response.is_granted(); });
 }
 
-// The silent voters and the lost disks together must be fewer than a majority. The first election
-// and one during a member change need all electors.
 size_t RecoveryQuorum::GetMaxSilentCount() const {
-  if (members_.max_lost_disk_count() == 0 || members_.revision() == 0 ||
-      !members_.target().empty() || !std::ranges::equal(electors_, members_.voters())) {
-    return 0;
-  }
-  const size_t half_count = members_.voters_size() / 2;
-  return half_count - std::min(half_count, GetMaxLostDiskCount(members_));
+  return std::ranges::equal(electors_, members_.voters()) ? GetMaxSilentVoterCount(members_) : 0;
 }
 
 size_t RecoveryQuorum::CountVoters(bool (*predicate)(const wire::VoteResponse&)) const {

@@ -25,6 +25,9 @@ struct RecoverySummary {
   bool proves_member_list = false;
 };
 
+// Returns how many voters of `members` a recovery election may omit.
+size_t GetMaxSilentVoterCount(const wire::LogMembers& members);
+
 // A view of its arguments, which must outlive it.
 class RecoveryQuorum {
  public:

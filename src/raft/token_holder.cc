@@ -23,9 +23,12 @@ std::optional<wire::TokenGrant> TokenHolder::GrantToken(NodeId owner, uint64_t b
     grants_[owner].set_owner_nonce(boot_nonce);
     *grants_[owner].mutable_token() = EncodeResumeToken(deposit.mapped());
   }
+  return HasGrantedToken(owner, boot_nonce) ? std::optional(grants_.at(owner)) : std::nullopt;
+}
+
+bool TokenHolder::HasGrantedToken(NodeId owner, uint64_t boot_nonce) const {
   const auto grant = grants_.find(owner);
-  if (grant == grants_.end() || grant->second.owner_nonce() != boot_nonce) return std::nullopt;
-  return grant->second;
+  return grant != grants_.end() && grant->second.owner_nonce() == boot_nonce;
 }
 
 void TokenHolder::DiscardNonVoters(const wire::LogMembers& members) {

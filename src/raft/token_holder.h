@@ -23,6 +23,7 @@ class TokenHolder {
   void AcceptDeposit(NodeId owner, const wire::TokenDeposit& deposit);
   // The first boot that asks gets the token, and gets it again if it asks again.
   std::optional<wire::TokenGrant> GrantToken(NodeId owner, uint64_t boot_nonce);
+  bool HasGrantedToken(NodeId owner, uint64_t boot_nonce) const;
   void DiscardNonVoters(const wire::LogMembers& members);
 
  private:

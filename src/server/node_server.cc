@@ -24,6 +24,8 @@ constexpr Duration kExitStepTimeout = std::chrono::seconds(2);
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 // The longest leadership transfer takes 3.3 s, and the redirects after it 0.5 s.
 constexpr Duration kHandOverTimeout = std::chrono::seconds(4);
+// The verdict on the token can need an election, and DiskActivity::kStallTimeout if a disk hangs.
+constexpr Duration kTokenHandOverTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxHttpThreadCount = 8;
 
 // Not a std::packaged_task, which would let the service continue after an exception.
@@ -242,9 +244,9 @@ bool NodeServer::HandOverLog() {
   const auto transfer_leadership = [this] { return node_.TransferLeadership(); };
   const PollResult result =
       PollWhilePending(runtime_, ServiceKind::kLog, kHandOverTimeout, transfer_leadership);
-  if (result == PollResult::kTimedOut) return false;
-  PollWhilePending(runtime_, ServiceKind::kLog, kExitStepTimeout,
-                   [this] { return node_.HandOverToken(); });
+  // The member can be elected again, and a leader has nobody to deposit its token with.
+  PollWhilePending(runtime_, ServiceKind::kLog, kTokenHandOverTimeout,
+                   [this] { return node_.TransferLeadership() || node_.HandOverToken(); });
   return result == PollResult::kCompleted;
 }
 

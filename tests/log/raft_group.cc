@@ -74,7 +74,7 @@ void RaftGroup::Deliver(Packet packet) {
 
 void RaftGroup::AdvanceDisk(NodeId node) {
   Member& member = members_[node];
-  if (!member.write) return;
+  if (!member.write || member.is_disk_hung) return;
   ApplyBatch(*member.write, member.disk);
   member.raft->HandleDurableBatch(*std::exchange(member.write, std::nullopt));
   FinishStep(node);
@@ -115,7 +115,9 @@ void RaftGroup::Compact(NodeId node) {
 }
 
 void RaftGroup::Settle(const std::set<NodeId>& nodes, const PacketFilter& filter) {
-  const auto is_writing = [this](NodeId node) { return members_[node].write.has_value(); };
+  const auto is_writing = [this](NodeId node) {
+    return members_[node].write && !members_[node].is_disk_hung;
+  };
   while (!packets_.empty() || std::ranges::any_of(nodes, is_writing)) {
     for (const NodeId node : nodes) AdvanceDisk(node);
     for (Packet& packet : std::exchange(packets_, {})) {

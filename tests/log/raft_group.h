@@ -42,6 +42,8 @@ class RaftGroup {
   // The same for a killed process, which keeps its tokens.
   void RestartProcess(NodeId node) { Restart(node, GetRaft(node).GetHostTokens()); }
   void SetStopping(NodeId node);
+  // No write of this boot completes while the disk hangs. It does not call Raft::SetStorageStalled.
+  void SetDiskHung(NodeId node, bool is_hung) { members_[node].is_disk_hung = is_hung; }
   void Tick(NodeId node);
   void Deliver(Packet packet);
   // Completes the write in progress, if any, and starts the next.
@@ -81,6 +83,7 @@ class RaftGroup {
     // The highest leader's term and committed index when this boot started.
     Term boot_term = 0;
     LogIndex boot_commit_index = 0;
+    bool is_disk_hung = false;
   };
   struct CommittedEntry {
     Entry entry;

@@ -13,6 +13,7 @@ enum class RestartMode : uint8_t {
   kWithAllVoters,
   // Killed processes keep their resume tokens, and a recovery election may omit a voter.
   kUnattended,
+  kUnattendedWithHungDisks,
 };
 
 class RaftSimulation {
@@ -21,7 +22,8 @@ class RaftSimulation {
   RaftSimulation(uint64_t seed, size_t spare_count, RestartMode mode = RestartMode::kWithAllVoters)
       : random_(seed),
         changes_members_(spare_count > 0),
-        is_unattended_(mode == RestartMode::kUnattended),
+        is_unattended_(mode != RestartMode::kWithAllVoters),
+        has_hung_disks_(mode == RestartMode::kUnattendedWithHungDisks),
         min_target_size_(is_unattended_ ? random_.DrawElement<size_t>({3, 3, 4, 5, 5, 6, 7})
                                         : random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5})),
         max_lost_disk_count_(is_unattended_ ? 1 + (min_target_size_ >= 6)
@@ -43,6 +45,7 @@ class RaftSimulation {
     const NodeId node = random_.DrawElement(group_.members());
     const bool is_leader = group_.GetRaft(node).IsLeader();
     if (random_.DrawBool(fault_probability_)) InjectFault(node);
+    if (has_hung_disks_ && random_.DrawBool(0.01)) SetDiskHung(node, random_.DrawBool(0.2));
     if (random_.DrawBool(0.15) && node != paused_leader_) group_.Tick(node);
     if (random_.DrawBool(0.5)) group_.AdvanceDisk(node);
     if (random_.DrawBool(0.005)) group_.Compact(node);
@@ -56,6 +59,12 @@ class RaftSimulation {
     if (!delayed_packets_.empty() && random_.DrawBool(0.02)) {
       group_.Deliver(TakeRandomPacket(delayed_packets_));
     }
+  }
+
+  // A stall is reported late, and a stalled read does not keep writes from completing.
+  void SetDiskHung(NodeId node, bool is_hung) {
+    group_.SetDiskHung(node, is_hung && random_.DrawBool(0.8));
+    group_.GetRaft(node).SetStorageStalled(is_hung && random_.DrawBool(0.8));
   }
 
   void RunMembershipStep(NodeId node) {
@@ -193,6 +202,7 @@ class RaftSimulation {
 
   void CheckProgress() {
     const std::set<NodeId> all(group_.members().begin(), group_.members().end());
+    for (const NodeId node : all) SetDiskHung(node, false);
     for (const NodeId node : stopping_nodes_) group_.RestartProcess(node);
     group_.RunTicks(all, 200);
     const auto leader =
@@ -212,6 +222,7 @@ class RaftSimulation {
   sim::Random random_;
   const bool changes_members_;
   const bool is_unattended_;
+  const bool has_hung_disks_;
   const size_t min_target_size_;
   const size_t max_lost_disk_count_;
   RaftGroup group_;
@@ -245,6 +256,13 @@ TEST(RaftSimulationTest, IsSafeWhileMemberChangesRaceWithLeaderChanges) {
 TEST(RaftSimulationTest, IsSafeWithResumeTokensAndPartialRecoveryElections) {
   RunSeeds(200, [](uint64_t seed) {
     RaftSimulation(seed, /*spare_count=*/seed % 4 == 0 ? 2 : 0, RestartMode::kUnattended).Run();
+  });
+}
+
+TEST(RaftSimulationTest, IsSafeWithHungDisks) {
+  RunSeeds(200, [](uint64_t seed) {
+    const size_t spare_count = seed % 4 == 0 ? 2 : 0;
+    RaftSimulation(seed, spare_count, RestartMode::kUnattendedWithHungDisks).Run();
   });
 }
 

@@ -63,6 +63,31 @@ TEST(ResumeTokenTest, DiskThatLacksAnAcknowledgedEntryMustRejoin) {
   EXPECT_FALSE(group.Elect(kC, {kB, kC}));
 }
 
+// The old disk has the token's term and last index, but there it has the entry of a deposed leader.
+TEST(ResumeTokenTest, DiskWithAnotherEntryAtTheIndexOfTheTokenMustRejoin) {
+  RaftGroup group = StartGroup(3);
+  group.Propose(kA, "replaced");
+  group.Propose(kA, "also replaced");
+  group.Settle({kA});
+  ASSERT_TRUE(group.Elect(kB, {kB, kC}));
+  group.Tick(kB);
+  group.Settle({kA, kB}, [](const RaftGroup::Packet& packet) {
+    return !packet.body.append_request().has_previous();
+  });
+  const StoredLog old_disk = group.GetDisk(kA);
+  group.Propose(kB, "acknowledged");
+  group.RunTicks({kA, kB}, 3);
+  ASSERT_THAT(group.GetCommittedPayloads(), ElementsAre("acknowledged"));
+  const ResumeToken token = group.GetRaft(kA).GetHostTokens().own_token.value();
+  ASSERT_EQ(old_disk.hard_state.term, token.term);
+  ASSERT_EQ(old_disk.GetLastHeader().index, token.position.index);
+
+  group.GetDisk(kA) = old_disk;
+  group.RestartProcess(kA);
+  EXPECT_TRUE(group.GetRaft(kA).is_rejoining());
+  EXPECT_FALSE(group.Elect(kC, {kA, kC}));
+}
+
 TEST(ResumeTokenTest, DiskThatLacksTheTermOfAVoteMustRejoin) {
   RaftGroup group = StartGroup(3);
   const StoredLog old_disk = group.GetDisk(kB);
@@ -115,6 +140,52 @@ TEST(ResumeTokenTest, RecoveryElectionRetiresEveryEarlierIncarnation) {
 
   ReturnToHost(group, host);
   EXPECT_FALSE(group.Elect(kC, {kB, kC}));
+}
+
+// E stays active while the others elect a leader without it.
+RaftGroup RecoverWithoutMemberE() {
+  RaftGroup group = StartGroup(5, /*spare_count=*/0, /*max_lost_disk_count=*/1);
+  for (const NodeId node : {kA, kB, kC, kD}) group.Restart(node);
+  EXPECT_TRUE(group.Elect(kA, {kA, kB, kC, kD}));
+  group.RunTicks({kA, kB, kC, kD, kE}, 5);
+  return group;
+}
+
+TEST(ResumeTokenTest, MemberThatMissedARecoveryElectionResumes) {
+  RaftGroup group = RecoverWithoutMemberE();
+  group.RestartProcess(kE);
+  group.Propose(kA, "needs E");
+  group.RunTicks({kA, kB, kE}, 3);
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("needs E"));
+}
+
+TEST(ResumeTokenTest, MemberThatWasRemovedAndAddedAgainResumes) {
+  RaftGroup group = StartGroup(3);
+  group.ChangeMembers(kA, {kA, kC});
+  group.RunTicks({kA, kC}, 12);
+  ASSERT_THAT(group.GetRaft(kA).GetMembers().voters(), ElementsAre(kA, kC));
+  group.ChangeMembers(kA, {kA, kB, kC});
+  group.RunTicks({kA, kB, kC}, 12);
+  ASSERT_THAT(group.GetRaft(kA).GetMembers().voters(), ElementsAre(kA, kB, kC));
+
+  group.RestartProcess(kB);
+  group.Propose(kA, "needs B");
+  group.RunTicks({kA, kB}, 3);
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("needs B"));
+}
+
+TEST(ResumeTokenTest, AdmissionOnAnotherHostRetiresAnAdoptedIncarnation) {
+  RaftGroup group = RecoverWithoutMemberE();
+  const FormerHost host{group.GetDisk(kE), group.GetRaft(kE).GetHostTokens()};
+  group.Restart(kE);
+  group.RunTicks({kA, kB, kC, kD, kE}, 3);
+  group.Propose(kA, "acknowledged");
+  group.Settle({kA, kB, kE});
+  ASSERT_THAT(group.GetCommittedPayloads(), ElementsAre("acknowledged"));
+
+  group.GetDisk(kE) = host.disk;
+  group.Restart(kE, host.tokens);
+  EXPECT_FALSE(group.Elect(kC, {kC, kD, kE}));
 }
 
 }  // namespace

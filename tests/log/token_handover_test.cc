@@ -105,6 +105,60 @@ TEST_F(TokenHandoverTest, HolderGrantsATokenToOneBoot) {
   EXPECT_TRUE(group.GetRaft(kB).is_rejoining());
 }
 
+TEST_F(TokenHandoverTest, MemberKeepsItsTokenAfterAnotherMembersOrderlyExit) {
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.RunTicks({kA, kB}, 100);
+  group.SetStopping(kB);
+  group.RunTicks({kA, kB}, 2);
+  EXPECT_FALSE(group.GetRaft(kB).IsTokenHandOverPending());
+
+  for (const NodeId node : {kB, kC}) group.RestartProcess(node);
+  EXPECT_TRUE(group.Elect(kB, {kB, kC}));
+}
+
+TEST_F(TokenHandoverTest, LaterLeaderKnowsOfAnOrderlyExit) {
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  ASSERT_TRUE(group.Elect(kB, {kA, kB}));
+  group.SetStopping(kA);
+  group.RunTicks({kA, kB}, 12);
+  EXPECT_FALSE(group.GetRaft(kA).IsTokenHandOverPending());
+  EXPECT_TRUE(group.GetRaft(kA).GetHostTokens().own_token);
+}
+
+TEST_F(TokenHandoverTest, MemberThatExitedAMinuteAgoCountsAsFailed) {
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.RunTicks({kA, kB}, 1200);
+  DepositToken();
+}
+
+TEST_F(TokenHandoverTest, MemberThatReturnedAfterItsExitCountsAsFailed) {
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.RestartProcess(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  DepositToken();
+}
+
+TEST_F(TokenHandoverTest, MemberThatStopsDuringAnElectionWaitsForItsWinner) {
+  group.RestartProcess(kA);
+  group.RunTicks({kB}, 7);
+  ASSERT_FALSE(group.GetRaft(kB).leader());
+  group.SetStopping(kB);
+  EXPECT_TRUE(group.GetRaft(kB).IsTokenHandOverPending());
+  ASSERT_TRUE(group.Elect(kA, {kA, kB}));
+  RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
+}
+
+TEST_F(TokenHandoverTest, MemberWaitsForNoElectionWithoutAMajority) {
+  group.SetStopping(kB);
+  group.RunTicks({kB}, 20);
+  EXPECT_FALSE(group.GetRaft(kB).IsTokenHandOverPending());
+  EXPECT_TRUE(group.GetRaft(kB).GetHostTokens().own_token);
+}
+
 TEST_F(TokenHandoverTest, RecoveryVoteVoidsAnEarlierToken) {
   const HostTokens tokens = group.GetRaft(kB).GetHostTokens();
   for (const NodeId node : group.members()) group.Restart(node);

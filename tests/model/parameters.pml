@@ -125,6 +125,9 @@
 #ifndef CHECKS_INCARNATION
 #define CHECKS_INCARNATION 1
 #endif
+#ifndef ADOPTS_ONLY_STORED_INCARNATIONS
+#define ADOPTS_ONLY_STORED_INCARNATIONS 1 /* 0: the token's incarnation is one term after its log. */
+#endif
 #ifndef POLLS_LEARNERS
 #define POLLS_LEARNERS (!USES_RELEASE_RULES)
 #endif

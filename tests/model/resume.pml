@@ -52,7 +52,7 @@ inline grant_token() {
 #define CAN_REDEEM \
   (token_node == self && has_grant_message && HAS(joined_nodes & ~active_nodes, self) && \
    IS_PREFIX(token_log, logs[self]) && terms[self] >= token_term && \
-   !LAST_ENTRY(self).retires_token && !(RECOVERY_VOTE_VOIDS_TOKEN && has_later_recovery_vote))
+   !RETIRES_TOKEN(self) && !(RECOVERY_VOTE_VOIDS_TOKEN && has_later_recovery_vote))
 inline redeem_token() {
   is_token_resumed = true;
   INSERT(active_nodes, self)
@@ -61,9 +61,9 @@ inline redeem_token() {
 /* The admission of token_node always has its entry, since that entry retires the token. */
 #define CAN_PROPOSE_INCARNATION \
   (IS_LEADER && token_node != NO_NODE && !HAS(active_nodes, token_node) && \
-   !LAST_ENTRY(self).retires_token && !has_proposed_incarnation)
+   LAST_ENTRY(self).incarnation_id == 0 && !has_proposed_incarnation)
 inline propose_incarnation() {
   has_proposed_incarnation = true;
   append_entry();
-  entries[newest_id].retires_token = true
+  entries[newest_id].incarnation_id = newest_id
 }

@@ -67,7 +67,7 @@ typedef Entry {
   byte previous_list_id;
   byte gate_id; /* The later of list_id and the first entry of the term. */
   byte proven_id; /* The gate_id before list_id: a lower bound of LogMembers.commit_index. */
-  bool retires_token; /* It or an ancestor starts a later incarnation of token_node. */
+  byte incarnation_id; /* The last entry that activates a later boot of token_node, or 0. */
   byte map_id; /* The last entry that changed one of the next three fields, or 0. */
   byte removed_nodes;
   byte node_count;
@@ -118,10 +118,15 @@ bool is_token_resumed; /* token_node is active because of it. */
 bool has_proposed_incarnation;
 bool has_deposit_message, has_grant_message; /* Each can be delivered any number of times. */
 bool has_later_recovery_vote; /* On the disk of token_node: recovery_vote_term > token_term. */
-/* IncarnationTable::IsRetired, in the log of `other_node`. */
+/* IncarnationTable::IsRetired. Activation::MakeToken adopts any incarnation in the member's log, so
+ * the token gets the highest possible one: the position of its last entry. */
+#define TOKEN_INCARNATION_TERM (entries[token_log].term + !ADOPTS_ONLY_STORED_INCARNATIONS)
+#define IS_AFTER_TOKEN(entry) \
+  (entry.term > TOKEN_INCARNATION_TERM || \
+   (entry.term == TOKEN_INCARNATION_TERM && entry.log_index > entries[token_log].log_index))
+#define RETIRES_TOKEN(node) IS_AFTER_TOKEN(entries[LAST_ENTRY(node).incarnation_id])
 #define IS_RETIRED(node, other_node) \
-  (CHECKS_INCARNATION && is_token_resumed && node == token_node && \
-   LAST_ENTRY(other_node).retires_token)
+  (CHECKS_INCARNATION && is_token_resumed && node == token_node && RETIRES_TOKEN(other_node))
 
 /* Known only to the fault model. */
 byte lost_nodes;

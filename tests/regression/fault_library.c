@@ -55,7 +55,14 @@ static void copy_file_suffix(int source, int destination, off_t offset) {
   if (byte_count < 0 || ftruncate(destination, offset) < 0) abort();
 }
 
+/* SLOW_SYNC_FLAG_FILE: every sync takes 300 ms longer while that file exists. */
+static void delay_sync(void) {
+  const char* flag_file = getenv("SLOW_SYNC_FLAG_FILE");
+  if (flag_file && access(flag_file, F_OK) == 0) usleep(300000);
+}
+
 int fdatasync(int descriptor) {
+  delay_sync();
   if (is_mirrored_segment(descriptor) && first_dirty_offset >= 0) {
     const off_t offset = first_dirty_offset;
     first_dirty_offset = -1;
@@ -140,6 +147,7 @@ ssize_t write(int descriptor, const void* buffer, size_t size) {
 
 /* FAIL_FSYNC_PATH: fsync of exactly that file or directory fails with EIO. */
 int fsync(int descriptor) {
+  delay_sync();
   const char* path = getenv("FAIL_FSYNC_PATH");
   struct stat expected, actual;
   if (path && stat(path, &expected) == 0 && fstat(descriptor, &actual) == 0 &&

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "io/logging.h"
-#include "simulator/simulation.h"
+#include "simulator/liveness_simulation.h"
 
 namespace spantree::sim {
 namespace {
@@ -19,6 +19,7 @@ struct Options {
   unsigned job_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 10;
   bool is_verbose = false;
+  bool checks_liveness = false;
   SimulationMode mode;
 };
 
@@ -64,10 +65,14 @@ class Report {
 };
 
 SimulationResult RunSeed(uint64_t seed, const Options& options) {
-  SimulationResult result = RunSimulation(seed, options.is_verbose, options.mode);
+  const auto run_simulation = [&] {
+    return options.checks_liveness ? RunLivenessSimulation(seed, options.is_verbose)
+                                   : RunSimulation(seed, options.is_verbose, options.mode);
+  };
+  SimulationResult result = run_simulation();
   if (!result.failure && seed % kRepeatInterval == 0 && !options.is_verbose) {
     ++result.counters["check.determinism"];
-    if (RunSimulation(seed, /*is_verbose=*/false, options.mode).trace_hash != result.trace_hash) {
+    if (run_simulation().trace_hash != result.trace_hash) {
       result.failure = "because a second run has another trace_hash";
     }
   }
@@ -113,6 +118,9 @@ int main(int argc, char** argv) {
   app.add_flag("--old-disks", options.mode.returns_old_disks,
                "Return old and empty disks after member changes, also beyond the fault model")
       ->excludes("--bulk", "--resize", "--competing-deltas", "--deposed-leaders");
+  app.add_flag("--liveness", options.checks_liveness,
+               "Leave failed nodes dead, hung or full, and require the others to serve")
+      ->excludes("--bulk", "--resize", "--competing-deltas", "--deposed-leaders", "--old-disks");
   CLI11_PARSE(app, argc, argv);
 
   spantree::SetMinimumSeverity(options.is_verbose ? spantree::Severity::kInfo

@@ -7,6 +7,7 @@ namespace spantree::sim {
 namespace {
 
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
+constexpr Duration kHandOverTimeout = std::chrono::seconds(9);  // Both steps of the server.
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kCallPollInterval = std::chrono::milliseconds(500);
 // The Api promises "a few seconds", and a node's clock may run at half speed.
@@ -82,7 +83,7 @@ void SimulatedCluster::StopRemovedNodes() {
 }
 
 void SimulatedCluster::StopNode(NodeId node, const Task& on_exit) {
-  PollExit(node, GetMachine(node).incarnation(), world_.GetTime() + 2 * kExitTimeout, on_exit);
+  PollExit(node, GetMachine(node).incarnation(), world_.GetTime() + kHandOverTimeout, on_exit);
 }
 
 void SimulatedCluster::PollExit(NodeId node, uint64_t incarnation, Duration deadline,

@@ -1,0 +1,58 @@
+# A resume token was stranded, void or never deposited
+
+**Found by** an independent tester (a model), on real processes of release 0.2.0. In each case a majority of the log members ran, and the log waited for an absent one.
+
+## Stranded by an orderly stop
+
+**Symptom.** Stop all nodes with SIGTERM, one after another, and start a majority that lacks the last one. With SIGKILL the same majority served.
+
+**Cause.** The member whose exit ended the majority deposited its token with the leader, which then stopped too.
+
+**No rule serves every case.** Take voters A, B and L. A is down, and B gets SIGTERM.
+
+1. B reboots. L and B should serve, so B's token must be at L.
+2. L stops too. A and B start and should serve, so B's token must be on its own host.
+3. If it is in both locations: L is cut off, A and B acknowledge a write as in 2, and B loses power and returns with an image of its disk from the stop. L and B now see exactly case 1, and lose the write with one lost disk.
+
+So B must choose when it gets the signal, and only evidence from before that moment can separate 1 from 2.
+
+| Option | Result |
+|---|---|
+| The holder returns its deposits when it stops | Their owners are no longer running. |
+| Ask the host whether it is shutting down | Not built. It is wrong for `systemctl stop` followed by `reboot`, and in containers. |
+| A second signal for reboots | Not built. Every existing deployment would lose its deposits. |
+| **Ask why the majority is missing** | Chosen. If other voters have announced their exits within the last minute, the cluster is being stopped, or its machines are not being rebooted one at a time. |
+
+**Fix.** A stopping member tells every voter, since any of them may lead later. For 60 s, or until it returns, the verdict on the next exit counts it as present. The notice is an
+`AppendResponse` with term 0, which 0.2.0 ignores. Keeping a token is what SIGKILL does, so the model needs no new step.
+
+**Cost.** If A is stopped for good and B reboots within that minute, the log waits for A; 0.2.0 served. If more than a minute passes between the stops, the token is still deposited, and the restart needs its holder or one more member.
+`test_log_serves_whatever_follows_a_stop` shows both wrong guesses as expected failures.
+
+## Void after a missed election or a second membership
+
+**Symptom.** A member was paused during a recovery election, or until it had been replaced, and then became a healthy voter again. Its next process restart, while a minority was down, stopped the log.
+
+**Cause.** The new timeline, or the list that added the member again, gave its node a new incarnation. An admitted boot is never retired, so it was not admitted again, and every token that it wrote had the old incarnation.
+
+**Fix.** The tokens of an admitted boot have the latest incarnation in its durable log (`Activation::MakeToken`). No other boot of the node can have run meanwhile, and any later boot is activated by a later entry.
+The format is unchanged, so 0.2.0 redeems such a token after a rollback.
+
+The model had assumed that every later activation retires a token. It now compares positions, and gives the token the highest incarnation that adoption can produce, which is its last entry.
+Eight exhaustive searches of [the earlier table](restart-without-operator.md#the-model), with up to 2,977,849 states, find no violation and have the same state counts, so the comparison never fails in them.
+With an incarnation one term later (`ADOPTS_ONLY_STORED_INCARNATIONS=0`) it loses an acknowledged entry.
+
+## Never deposited on slow disks
+
+**Symptom.** One of three members is down, syncs take 300 ms, and the leader reboots. It exited before its successor was elected.
+
+**Cause.** A member waited for a verdict only while it knew a leader. The same held for any member that got SIGTERM during an election, and after a transfer that timed out.
+
+**Fix.** It waits until it has a verdict, or its pre-vote shows that no majority is active. If it is elected again meanwhile, it transfers again.
+
+**Cost.** The handover can take 9 s instead of 6 s. A member without a majority exits up to a second later.
+
+## Tests
+
+`token_handover_test.cc`, `resume_token_test.cc`, `tests/regression/test_storing_majority.py` (also beside release 0.2.0), and the [liveness mode](liveness-simulation.md).
+The mutation `token_resumes_old_disk` had survived, because every old disk in the tests was also too short. `DiskWithAnotherEntryAtTheIndexOfTheTokenMustRejoin` has the token's term and length, but a deposed leader's entry.
