@@ -27,11 +27,10 @@ class IdFilter {
  private:
   static constexpr size_t kBitsPerId = 12;
 
-  // The hash is independent of GetSlotIndex's, like that of IdMap.
-  size_t GetWordIndex(uint64_t id) const { return (MixBits(~id) >> 32) * words_.size() >> 32; }
+  size_t GetWordIndex(uint64_t id) const { return (HashClientId(id) >> 32) * words_.size() >> 32; }
 
   static uint64_t GetBits(uint64_t id) {
-    const uint64_t hash = MixBits(~id);
+    const uint64_t hash = HashClientId(id);
     const auto get_bit = [hash](int shift) { return uint64_t{1} << (hash >> shift & 63); };
     return get_bit(0) | get_bit(6) | get_bit(12) | get_bit(18);
   }

@@ -71,8 +71,9 @@ class IdMap {
     }
   };
 
-  // Independent of GetSlotIndex's hash, because a restore sends the links slot by slot.
-  size_t GetHomeBucket(uint64_t id) const { return ((MixBits(~id) >> 32) * buckets_.size()) >> 32; }
+  size_t GetHomeBucket(uint64_t id) const {
+    return ((HashClientId(id) >> 32) * buckets_.size()) >> 32;
+  }
 
   // Returns the bucket that has `id`, or else the first with room for it.
   size_t FindBucket(uint64_t id) const {

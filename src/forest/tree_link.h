@@ -33,7 +33,7 @@ struct TreeLinkId {
   bool is_virtual = false;
 
   friend bool operator==(TreeLinkId, TreeLinkId) = default;
-  friend size_t hash_value(TreeLinkId link) { return link.id.value; }
+  friend size_t hash_value(TreeLinkId link) { return hash_value(link.id); }
 };
 
 constexpr TreeLinkId GetTreeLinkId(LinkKey key) { return {key.id, key.cost == kVirtualCost}; }

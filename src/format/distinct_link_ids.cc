@@ -15,10 +15,10 @@ DistinctLinkIds::DistinctLinkIds() {
   }
 }
 
-// MixBits is a bijection, so equal hashes mean equal ids.
+// HashClientId is a bijection, so equal hashes mean equal ids.
 void DistinctLinkIds::AddIds(std::span<const LinkId> ids) {
   std::vector<uint64_t> hashes(ids.size());
-  std::ranges::transform(ids, hashes.begin(), [](LinkId id) { return MixBits(id.value); });
+  std::ranges::transform(ids, hashes.begin(), [](LinkId id) { return HashClientId(id.value); });
   const size_t task_count =
       std::clamp<size_t>(ids.size() / kScanGrainSize, 1, GetComputeThreadCount());
   std::vector<size_t> repeated_indexes(task_count);

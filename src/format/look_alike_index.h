@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "graph/ids.h"
+
 namespace spantree {
 
 // Equal for names that look alike. `folded_name` is a result of FoldLookAlikes, which can be eleven
@@ -23,7 +25,7 @@ class LookAlikeIndex {
 
  private:
   std::string lines_;
-  boost::unordered_flat_map<uint64_t, size_t> offsets_by_key_;
+  boost::unordered_flat_map<uint64_t, size_t, ClientIdHash> offsets_by_key_;
 };
 
 }  // namespace spantree

@@ -71,7 +71,7 @@ class SiteNameCollector {
   boost::unordered_flat_map<SiteId, std::string> spellings_by_id_;
   std::string revised_name_;
   // The names in `table_` that FoldLookAlikes changes, by ComputeLookAlikeKey.
-  boost::unordered_flat_map<uint64_t, SiteId> ids_by_folded_name_;
+  boost::unordered_flat_map<uint64_t, SiteId, ClientIdHash> ids_by_folded_name_;
 };
 
 }  // namespace spantree

@@ -18,6 +18,20 @@ constexpr uint64_t MixBits(uint64_t bits) {
   return bits ^ (bits >> 33);
 }
 
+uint64_t DrawIdHashSeed();
+// Clients choose their ids and names, and could make a fixed hash collide. So every table that is
+// keyed by them uses this seed, which differs between processes. No result, file or message may
+// depend on it, and so none on the iteration order of such a table.
+inline const uint64_t kIdHashSeed = DrawIdHashSeed();
+
+// A bijection, and independent of the slot of a link.
+inline uint64_t HashClientId(uint64_t id) { return MixBits(id ^ kIdHashSeed); }
+
+// For Boost's tables, which mix the result themselves.
+struct ClientIdHash {
+  size_t operator()(uint64_t id) const { return id ^ kIdHashSeed; }
+};
+
 template <class Tag, class Integer>
 struct StrongInteger {
   Integer value = 0;
@@ -32,7 +46,7 @@ struct StrongInteger {
   friend constexpr Integer operator-(StrongInteger left, StrongInteger right) {
     return left.value - right.value;
   }
-  friend size_t hash_value(StrongInteger id) { return id.value; }
+  friend size_t hash_value(StrongInteger id) { return ClientIdHash()(id.value); }
   friend std::ostream& operator<<(std::ostream& out, StrongInteger id) { return out << id.value; }
 };
 

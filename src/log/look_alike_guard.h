@@ -21,7 +21,7 @@ class LookAlikeGuard {
  private:
   // It has the keys of the names between these offsets in SiteNameTable::lines(), and so at most
   // kMaxSiteNameCount entries.
-  boost::unordered_flat_map<uint64_t, SiteId> ids_by_key_;
+  boost::unordered_flat_map<uint64_t, SiteId, ClientIdHash> ids_by_key_;
   size_t start_offset_ = 0;
   size_t end_offset_ = 0;
 };

@@ -47,8 +47,8 @@ void ReplaySlot(CheckpointReader* checkpoint, Slot slot, std::string_view encode
   }
   for (const Update& update : updates) ApplyUpdate(update, updated_links[update.link.id]);
   std::vector<Link> links;
-  for (const auto& [id, link] : updated_links) {
-    if (link) links.push_back(*link);
+  for (const Update& update : updates) {
+    if (const auto link = std::exchange(updated_links[update.link.id], {})) links.push_back(*link);
   }
   sink(links);
 }

@@ -18,8 +18,7 @@ class IdIndex {
   IdIndex() = default;
   explicit IdIndex(std::span<const Link> links);
 
-  // The constant decorrelates this hash from GetSlotIndex.
-  static uint64_t HashId(LinkId id) { return MixBits(id.value ^ 0x9e3779b97f4a7c15ULL); }
+  static uint64_t HashId(LinkId id) { return HashClientId(id.value); }
 
   void PrefetchBucket(uint64_t hash) const { __builtin_prefetch(&buckets_[GetFirstBucket(hash)]); }
 

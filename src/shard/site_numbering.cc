@@ -40,7 +40,7 @@ UninitializedVector<LinkEnd> ListLinkEnds(std::span<const Segment> segments, uin
 
 // Returns the sites of `ends` in the order of their first appearance.
 std::vector<SiteId> NumberPartition(std::span<LinkEnd> ends) {
-  boost::unordered_flat_map<uint64_t, uint32_t> index_by_site;
+  boost::unordered_flat_map<uint64_t, uint32_t, ClientIdHash> index_by_site;
   // The ends of a hub are all in one partition.
   index_by_site.reserve(std::min(ends.size(), 4 * kEndsPerPartition));
   std::vector<SiteId> sites;

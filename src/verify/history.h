@@ -33,7 +33,7 @@ class SiteTable {
   size_t size() const { return ids_.size(); }
 
  private:
-  boost::unordered_flat_map<uint64_t, uint32_t> indexes_;
+  boost::unordered_flat_map<uint64_t, uint32_t, ClientIdHash> indexes_;
   std::vector<SiteId> ids_;
 };
 

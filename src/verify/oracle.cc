@@ -59,7 +59,7 @@ Link OracleTree::GetLink(size_t rank) const {
 }
 
 std::vector<QueryResult> OracleTree::AnswerQueries(std::span<const Query> queries) const {
-  boost::unordered_flat_map<uint64_t, bool> is_in_tree;
+  boost::unordered_flat_map<uint64_t, bool, ClientIdHash> is_in_tree;
   for (const Query& query : queries) {
     if (const auto* in_tree = std::get_if<InTreeQuery>(&query)) {
       is_in_tree[in_tree->link_id.value] = false;

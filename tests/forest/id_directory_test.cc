@@ -39,7 +39,7 @@ TEST(IdDirectoryTest, FindsExactlyThePresentIds) {
 TEST(IdDirectoryTest, OverflowsFromTheLastBucketIntoTheFirst) {
   std::vector<SiteId> ids;
   for (uint64_t id = 0; ids.size() < 200; ++id) {
-    if (MixBits(id) >> 56 == 0xff) ids.emplace_back(id);
+    if (HashClientId(id) >> 56 == 0xff) ids.emplace_back(id);
   }
   CheckLookups(ids, 100);
   const SmallTasks small_tasks;
