@@ -25,7 +25,8 @@ void LogDisk::Recover(bool erases_log, std::function<void(StoredLog)> callback) 
       }));
 }
 
-void LogDisk::Write(WriteBatch batch, std::function<void(const WriteBatch*)> callback) {
+void LogDisk::Write(WriteBatch batch, bool rewrites_metadata,
+                    std::function<void(const WriteBatch*)> callback) {
   struct Job {
     WriteBatch batch;
     bool is_written = false;
@@ -34,9 +35,10 @@ void LogDisk::Write(WriteBatch batch, std::function<void(const WriteBatch*)> cal
   is_writing_ = true;
   runtime_.RunInBackground(
       Lane::kUrgentDisk,
-      [store = store_, job, reserved_bytes = reserved_bytes_] {
+      [store = store_, job, rewrites_metadata, reserved_bytes = reserved_bytes_] {
         try {
-          job->is_written = store->Write(job->batch, reserved_bytes);
+          job->is_written = (!rewrites_metadata || store->RewriteMetadata()) &&
+                            store->Write(job->batch, reserved_bytes);
         } catch (const IoError& error) {
           throw IoError(fmt::format(
               "the log stops because it cannot tell what is durable after this failure: {}",
@@ -59,21 +61,12 @@ void LogDisk::Write(WriteBatch batch, std::function<void(const WriteBatch*)> cal
       }));
 }
 
-void LogDisk::Load(std::vector<Entry> entries,
-                   std::function<void(std::vector<Entry>, bool)> callback) {
-  struct Job {
-    std::vector<Entry> entries;
-    bool is_intact = false;
-  };
-  const auto job = std::make_shared<Job>(std::move(entries));
+void LogDisk::Load(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback) {
+  const auto loaded = std::make_shared<std::vector<Entry>>(std::move(entries));
   runtime_.RunInBackground(
       Lane::kBulkDisk,
-      [&file_system = runtime_.GetFileSystem(), job] {
-        job->is_intact = LoadPayloads(file_system, job->entries);
-      },
-      lifetime_.Guard([job, callback = std::move(callback)] {
-        callback(std::move(job->entries), job->is_intact);
-      }));
+      [&file_system = runtime_.GetFileSystem(), loaded] { LoadPayloads(file_system, *loaded); },
+      lifetime_.Guard([loaded, callback = std::move(callback)] { callback(std::move(*loaded)); }));
 }
 
 }  // namespace spantree

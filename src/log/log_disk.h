@@ -17,11 +17,12 @@ class LogDisk {
   // False during a write, and for a moment after one that found no space.
   bool CanWrite() const { return !is_writing_; }
   // `callback` gets null if there was no space. A failed write or fsync terminates the node.
-  void Write(WriteBatch batch, std::function<void(const WriteBatch*)> callback);
+  // `rewrites_metadata` adds a SegmentStore::RewriteMetadata.
+  void Write(WriteBatch batch, bool rewrites_metadata,
+             std::function<void(const WriteBatch*)> callback);
 
-  // Reads the evicted payloads. `is_intact` is false if a record is missing or corrupt.
-  void Load(std::vector<Entry> entries,
-            std::function<void(std::vector<Entry> entries, bool is_intact)> callback);
+  // Reads the evicted payloads, up to the first record that is missing or corrupt.
+  void Load(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback);
 
   uint64_t byte_count() const { return byte_count_; }
 

@@ -2,6 +2,7 @@
 
 #include "io/logging.h"
 #include "log/segment_format.h"
+#include "log/synced_end.h"
 
 namespace spantree {
 namespace {
@@ -13,6 +14,14 @@ void VerifyWholeFile(FileSystem& files, const std::string& name, bool must_exist
   if (!file && must_exist) throw CorruptionError(fmt::format("{} is missing", name));
   if (file && !DecodeFile(file->Read(0, file->GetSize()))) {
     throw CorruptionError(fmt::format("{} has a wrong checksum", name));
+  }
+}
+
+// At most one slot changes at a time, so a concurrent update leaves a valid one.
+void VerifySyncedEnd(FileSystem& files) {
+  const std::shared_ptr<File> file = files.OpenFile(kSyncedEndFileName);
+  if (!file || !DecodeSyncedEnd(file->Read(0, file->GetSize()))) {
+    throw CorruptionError(fmt::format("{} is missing or corrupt", kSyncedEndFileName));
   }
 }
 
@@ -65,6 +74,7 @@ Scrubber::Step LogScrubber::CreateStep() {
     const bool has_snapshot = log_.GetSnapshotIndex() > 0 && !log_.GetWriteBatch().snapshot;
     return [&files, has_term, has_snapshot] {
       VerifyWholeFile(files, kTermFileName, has_term);
+      if (has_term) VerifySyncedEnd(files);
       // The end of a repair renames its snapshot, possibly during this step.
       const bool is_repairing = files.OpenFile(kRepairSnapshotFileName) != nullptr;
       VerifyWholeFile(files, kSnapshotFileName, has_snapshot && !is_repairing);
@@ -89,13 +99,37 @@ Scrubber::Step LogScrubber::CreateStep() {
 }
 
 void LogScrubber::HandleCorruption(const std::string& cause) {
-  // A compaction may have removed the segment during the step.
-  if (last_step_index_ > 0 && last_step_index_ <= log_.GetSnapshotIndex()) return StartScrubber();
-  has_found_corruption_ = true;
+  if (last_step_index_ == 0) {
+    has_corrupt_metadata_ = true;
+    LogWarning(runtime_, "the scrub found that log/{}; rewriting it from memory", cause);
+  } else if (last_step_index_ > log_.GetSnapshotIndex()) {
+    // Otherwise a compaction may have removed the segment during the step.
+    RecordCorruptRecords(last_step_index_, fmt::format("the scrub found that log/{}", cause));
+  }
+  StartScrubber();
+}
+
+void LogScrubber::RecordCorruptEntry(LogIndex index) {
+  RecordCorruptRecords(index, fmt::format("a read found that log/{} is corrupt at offset {}",
+                                          GetSegmentName(log_.GetEntry(index).location.segment),
+                                          log_.GetEntry(index).location.offset));
+}
+
+void LogScrubber::RecordCorruptRecords(LogIndex last_index, std::string_view cause) {
+  if (last_index <= corrupt_index_) return;
+  corrupt_index_ = last_index;
   WriteLogLine(Severity::kError, runtime_.GetAddress(),
-               fmt::format("the scrub found that log/{}. It is repaired once all of at least 3 log "
-                           "members run; with fewer, take a backup before this node restarts",
-                           cause));
+               fmt::format("{}. Keep this node running until it has fetched the records from the "
+                           "leader, or has truncated its log past index {}",
+                           cause, last_index));
+}
+
+void LogScrubber::HandleMetadataRewrite() { has_corrupt_metadata_ = false; }
+
+void LogScrubber::HandleDurableSnapshot(LogIndex index) {
+  if (corrupt_index_ == 0 || index < corrupt_index_) return;
+  corrupt_index_ = 0;
+  LogInfo(runtime_, "the log is truncated past its corrupt records");
 }
 
 }  // namespace spantree

@@ -36,8 +36,10 @@ struct LogStatus {
   TimePoint majority_time = TimePoint::min();
   uint64_t fetched_bytes = 0;  // Of chunks that no relay delivered in time, in this boot.
   std::map<NodeId, uint64_t> match_indexes;  // On the leader: as Raft::GetMatchIndexes.
-  bool has_corrupt_file = false;             // Found by the scrub, and not yet repaired.
-  bool needs_free_memory = false;            // On the leader: as Sequencer::NeedsFreeMemory.
+  bool has_corrupt_file = false;             // Found while running, and not yet repaired.
+  // This member's corrupt records are gone once the log is truncated at this version.
+  std::optional<Version> corrupt_version;
+  bool needs_free_memory = false;  // On the leader: as Sequencer::NeedsFreeMemory.
 };
 
 class LogService {
@@ -55,7 +57,8 @@ class LogService {
   // Passes on a committed list from another source. Call it periodically: once it shows that this
   // node has been removed, the replica erases its log.
   void UpdateMembers(const wire::LogMembers& members);
-  // If the scrub has found corruption, the replica restarts and fetches the data from the leader.
+  // If a record is known to be corrupt, the replica restarts and fetches the records from the
+  // leader.
   void RepairScrubbedFiles();
 
   // True if this replica leads and has committed an entry in its term.

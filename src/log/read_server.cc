@@ -179,10 +179,11 @@ void ReadServer::LoadAndSendEntries(const Read& read, std::vector<Entry> entries
         read.caller, {wire::OVERLOADED, fmt::format("{} reads await the disk", load_count_)});
   }
   ++load_count_;
-  load_payloads_(std::move(entries), [this, read](const std::vector<Entry>& loaded) {
+  load_payloads_(std::move(entries), [this, read](const Result<std::vector<Entry>>& loaded) {
     --load_count_;
-    if (loaded.empty()) return HandleRead(read.caller, read.request);
-    SendEntries(read, loaded);
+    if (!loaded) return rpc_.ReplyWithError(read.caller, loaded.error());
+    if (loaded->empty()) return HandleRead(read.caller, read.request);
+    SendEntries(read, *loaded);
   });
 }
 

@@ -21,8 +21,8 @@ wire::LeaderHint MakeLeaderHint(const Raft& raft);
 class ReadServer {
  public:
   // Passes the entries with their payloads to the callback, or none if they have been compacted.
-  using PayloadLoader =
-      std::function<void(std::vector<Entry>, std::function<void(std::vector<Entry>)>)>;
+  // It passes an error if a record is corrupt.
+  using PayloadLoader = std::function<void(std::vector<Entry>, Callback<std::vector<Entry>>)>;
 
   ReadServer(Rpc& rpc, const Raft& raft, const LogState& committed, PayloadDistributor& distributor,
              PayloadLoader load_payloads)

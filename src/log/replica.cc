@@ -108,7 +108,7 @@ std::string Replica::DescribeWait() const {
 }
 
 void Replica::RepairScrubbedFiles() {
-  if (!scrubber_.has_found_corruption()) return;
+  if (scrubber_.corrupt_index() == 0) return;
   runtime_.Schedule(Duration(0), lifetime_.Guard([this] {
     if (sequencer_) sequencer_->RedirectAll({});
     context_.restart_replica(LogValidity::kMustRejoin);
@@ -127,7 +127,11 @@ LogStatus Replica::GetStatus() const {
       (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry) +
       raft_.log().prefix_bytes();
   status.fetched_bytes = distributor_.exchange().GetFetchedBytes();
-  status.has_corrupt_file = scrubber_.has_found_corruption();
+  const LogIndex corrupt_index = std::min(scrubber_.corrupt_index(), raft_.log().GetLastIndex());
+  status.has_corrupt_file = corrupt_index > 0 || scrubber_.has_corrupt_metadata();
+  if (corrupt_index > raft_.log().GetSnapshotIndex()) {
+    status.corrupt_version = GetLogHeader(raft_.log(), corrupt_index).version;
+  }
   status.min_slot_version = committed_.min_slot_version();
   status.site_name_bytes = committed_.catalog().CountSiteNameBytes();
   if (raft_.IsLeader()) {
@@ -331,7 +335,7 @@ void Replica::CompactLog() {
   if (std::min(index, log.durable_index()) <= base.index) return;
   const LogHeader last = GetLogHeader(log, std::min(index, log.durable_index()));
   if (last.version == base.version && last.epoch == base.epoch &&
-      last.index - base.index < kMinCompactedCommands) {
+      scrubber_.corrupt_index() <= base.index && last.index - base.index < kMinCompactedCommands) {
     return;
   }
   std::vector<Entry> entries;
@@ -380,13 +384,7 @@ void Replica::Flush() {
   for (RaftOutput::Message& message : output.messages) {
     transport_.Send(message.destination, std::move(message.body));
   }
-  for (RaftOutput::Load& load : output.loads) {
-    LoadPayloads(std::move(load.entries),
-                 [this, term = load.term, follower = load.follower](std::vector<Entry> entries) {
-                   raft_.HandleLoadedEntries({term, follower, std::move(entries)});
-                   ScheduleFlush();
-                 });
-  }
+  for (RaftOutput::Load& load : output.loads) LoadForFollower(std::move(load));
   StartWrite();
   if (sequencer_) sequencer_->SendFinalReplies();
   has_caught_up_ = has_caught_up_ || raft_.IsCurrent();
@@ -395,39 +393,65 @@ void Replica::Flush() {
 void Replica::StartWrite() {
   if (!disk_.CanWrite()) return;
   WriteBatch batch = raft_.GetWriteBatch();
-  if (batch.IsEmpty()) return;
-  disk_.Write(std::move(batch), [this](const WriteBatch* durable_batch) {
-    if (durable_batch == nullptr && !is_disk_full_) {
-      LogWarning(runtime_, "the disk is full; the log stores nothing until space is freed");
-    }
-    is_disk_full_ = durable_batch == nullptr;
-    if (is_disk_full_) return;
-    if (durable_batch->ChangesEntries()) corruption_.clear();
-    raft_.HandleDurableBatch(*durable_batch);
-    UpdateTokens();  // A leader counts its own sync toward the commit.
-    raft_.EvictPayloads(context_.options.segment_bytes);
-    if (!CheckHistory()) return;
-    TrackLeadership();
-    ApplyCommittedEntries();
-    Flush();
+  const bool rewrites_metadata = scrubber_.has_corrupt_metadata();
+  if (batch.IsEmpty() && !rewrites_metadata) return;
+  disk_.Write(std::move(batch), rewrites_metadata,
+              [this, rewrites_metadata](const WriteBatch* durable_batch) {
+                if (durable_batch == nullptr && !is_disk_full_) {
+                  LogWarning(runtime_,
+                             "the disk is full; the log stores nothing until space is freed");
+                }
+                is_disk_full_ = durable_batch == nullptr;
+                if (is_disk_full_) return;
+                if (durable_batch->ChangesEntries()) corruption_.clear();
+                if (rewrites_metadata) scrubber_.HandleMetadataRewrite();
+                if (const auto& snapshot = durable_batch->snapshot) {
+                  scrubber_.HandleDurableSnapshot(snapshot->last_header.index);
+                }
+                raft_.HandleDurableBatch(*durable_batch);
+                UpdateTokens();  // A leader counts its own sync toward the commit.
+                raft_.EvictPayloads(context_.options.segment_bytes);
+                if (!CheckHistory()) return;
+                TrackLeadership();
+                ApplyCommittedEntries();
+                Flush();
+              });
+}
+
+void Replica::LoadForFollower(RaftOutput::Load load) {
+  const auto finish_load = [this, term = load.term,
+                            follower = load.follower](std::vector<Entry> entries) {
+    raft_.HandleLoadedEntries({term, follower, std::move(entries)});
+    ScheduleFlush();
+  };
+  LoadPayloads(std::move(load.entries), [this, finish_load](Result<std::vector<Entry>> entries) {
+    if (entries) return finish_load(std::move(*entries));
+    // Another member may have the record intact. If it does not, it must not return the leadership.
+    if (!has_yielded_for_corruption_) UseRaft(&Raft::TransferToBestSuccessor);
+    has_yielded_for_corruption_ |= raft_.IsTransferringLeadership();
+    // Raft repeats the load until a truncation lets it send a snapshot instead.
+    runtime_.Schedule(context_.failure_monitor.timeouts().GetResendDelay(),
+                      lifetime_.Guard([finish_load] { finish_load({}); }));
   });
 }
 
-void Replica::LoadPayloads(std::vector<Entry> entries,
-                           std::function<void(std::vector<Entry>)> callback) {
-  disk_.Load(std::move(entries), [this, callback = std::move(callback)](std::vector<Entry> loaded,
-                                                                        bool is_intact) {
-    if (is_intact) return callback(std::move(loaded));
+// A corrupt record only fails its read. A restart would discard all later records, of which this
+// member may have the only copy, and would take the member out of its majority.
+void Replica::LoadPayloads(std::vector<Entry> entries, Callback<std::vector<Entry>> callback) {
+  disk_.Load(std::move(entries), [this, callback = std::move(callback)](std::vector<Entry> loaded) {
+    const auto missing = std::ranges::find(loaded, nullptr, &Entry::payload);
+    if (missing == loaded.end()) return callback(std::move(loaded));
     // A compaction or an installed snapshot may have removed the segment during the read.
-    const EntryHeader& first = loaded.front().header;
+    const EntryHeader& header = missing->header;
     const RaftLog& log = raft_.log();
-    if (first.index <= log.GetSnapshotIndex() || !log.Contains(first.GetPosition())) {
-      return callback({});
+    if (header.index <= log.GetSnapshotIndex() || !log.Contains(header.GetPosition())) {
+      return callback(std::vector<Entry>());
     }
-    LogWarning(runtime_, "a stored log entry in [{}, {}] is corrupt; repairing it from the peers",
-               first.index, loaded.back().header.index);
-    if (sequencer_) sequencer_->RedirectAll({});
-    context_.restart_replica(LogValidity::kMustRejoin);
+    scrubber_.RecordCorruptEntry(header.index);
+    callback(Error{wire::UNAVAILABLE,
+                   fmt::format("the log record at index {} is corrupt on node {}; the log awaits "
+                               "its repair, or the checkpoints that permit a truncation past it",
+                               header.index, runtime_.GetAddress().node)});
   });
 }
 

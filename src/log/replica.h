@@ -77,7 +77,8 @@ class Replica {
   void ScheduleFlush();
   void Flush();
   void StartWrite();
-  void LoadPayloads(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback);
+  void LoadForFollower(RaftOutput::Load load);
+  void LoadPayloads(std::vector<Entry> entries, Callback<std::vector<Entry>> callback);
 
   const ReplicaContext& context_;
   Rpc& rpc_;
@@ -114,6 +115,7 @@ class Replica {
   TimePoint next_majority_time_ = TimePoint::min();
   bool has_caught_up_ = false;
   bool is_compacting_ = false;
+  bool has_yielded_for_corruption_ = false;
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
   bool is_disk_stalled_ = false;

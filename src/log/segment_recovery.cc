@@ -86,6 +86,7 @@ StoredLog SegmentStore::ReadLog() {
   synced_location_ = segment_list_.GetEndLocation();
   StoredLog log = std::move(replayed.log);
   log.hard_state = stored_hard_state_;
+  stored_snapshot_ = log.snapshot;
   if (corruption.empty() && !was_repairing) return log;
   repair_ = {FindLostEnd(synced_end), log.snapshot};
   log.hard_state.lost_position = std::max(log.hard_state.lost_position, repair_->lost_end.position);

@@ -50,6 +50,14 @@ bool SegmentStore::Write(WriteBatch& batch, uint64_t reserved_bytes) {
   return true;
 }
 
+bool SegmentStore::RewriteMetadata() {
+  if (repair_) return true;
+  WriteBatch batch{stored_hard_state_, stored_snapshot_};
+  // The open file may be truncated or deleted.
+  synced_end_writer_.CloseFile();
+  return Write(batch, /*reserved_bytes=*/0);
+}
+
 uint64_t SegmentStore::GetByteCount() const {
   uint64_t byte_count = 0;
   for (const LogSegment& segment : segment_list_.segments) byte_count += segment.byte_count;
@@ -141,6 +149,7 @@ void SegmentStore::WriteSnapshot(const WriteBatch& batch) {
   content.set_first_segment(first_unsealed_number);
   ReplaceFile(file_system_, repair_ ? kRepairSnapshotFileName : kSnapshotFileName,
               EncodeFile(content.SerializeAsString()));
+  stored_snapshot_ = batch.snapshot;
 }
 
 std::vector<std::shared_ptr<File>> SegmentStore::RemoveUnlistedSegments() {

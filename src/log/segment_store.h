@@ -35,6 +35,10 @@ class SegmentStore {
   // all writes, because the kernel may have dropped pages that a later fsync would not report.
   bool Write(WriteBatch& batch, uint64_t reserved_bytes);
 
+  // Replaces the term file, the snapshot file and the synced end with their state in memory. It
+  // fails like Write. A repair replaces those files itself, so this has no effect during one.
+  bool RewriteMetadata();
+
   uint64_t GetByteCount() const;
 
  private:
@@ -71,6 +75,7 @@ class SegmentStore {
   const LogOwner owner_;
   SyncedEndWriter synced_end_writer_{file_system_};
   HardState stored_hard_state_;
+  std::shared_ptr<const Snapshot> stored_snapshot_;
   bool is_format_current_ = false;  // Of the term file.
   SegmentList segment_list_;
   LogPosition last_position_;

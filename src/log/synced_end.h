@@ -28,6 +28,8 @@ class SyncedEndWriter {
   void ReplaceSlots(const SyncedEnd& end);
   // Without `needs_sync`, `end` survives the process, but not necessarily a power loss.
   void UpdateSlot(const SyncedEnd& end, bool needs_sync);
+  // The next update then replaces the file.
+  void CloseFile() { file_.reset(); }
 
  private:
   FileSystem& file_system_;

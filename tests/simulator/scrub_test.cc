@@ -32,6 +32,13 @@ bool AreFilesIntact(Scenario& scenario, Address service) try {
   return false;
 }
 
+// Damages the first record of the oldest segment that the log retains completely.
+void CorruptFirstRecord(Scenario& scenario, NodeId node) {
+  Disk& disk = scenario.GetMachine(node).disk();
+  const std::vector<uint64_t> numbers = ListSegmentNumbers(*disk.OpenDirectory(ServiceKind::kLog));
+  disk.FlipBit(ServiceKind::kLog, GetSegmentName(numbers.at(1)), kFileHeaderBytes + 20);
+}
+
 TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
   for (const ServiceKind kind : {ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard}) {
     int corruption_count = 0;
@@ -72,9 +79,10 @@ TEST(ScrubTest, LogMemberRestoresADeletedTermOrSnapshotFile) {
 TEST(ScrubTest, CorruptLogMemberKeepsVotingWhileItIsNeeded) {
   Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
   scenario.GetMachine(2).Crash();
-  scenario.CommitRandomRequests(5);
+  scenario.CommitRandomRequests(50);
   scenario.world().RunFor(2s);
-  scenario.GetMachine(1).disk().FlipBit(ServiceKind::kLog, kTermFileName, 20);
+  // The claim of the stopped node retains the record.
+  CorruptFirstRecord(scenario, 1);
   scenario.world().RunFor(10s);
   const Address service{1, ServiceKind::kLog};
   EXPECT_FALSE(AreFilesIntact(scenario, service));
@@ -82,6 +90,47 @@ TEST(ScrubTest, CorruptLogMemberKeepsVotingWhileItIsNeeded) {
   scenario.GetMachine(2).Start();
   scenario.world().RunFor(8s);
   EXPECT_TRUE(AreFilesIntact(scenario, service));
+}
+
+TEST(ScrubTest, OnlyLogMemberRewritesItsMetadata) {
+  for (const char* name : {kTermFileName, kSnapshotFileName, kSyncedEndFileName}) {
+    Scenario scenario(MakeScenarioConfig(ChooseRoles(1)));
+    scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+    scenario.world().RunFor(5s);
+    const auto file =
+        scenario.GetMachine(0).disk().OpenDirectory(ServiceKind::kLog)->OpenFile(name);
+    file->Truncate(10);
+    file->Sync();
+    ASSERT_FALSE(AreFilesIntact(scenario, {0, ServiceKind::kLog})) << name;
+    scenario.world().RunFor(6s);
+    ASSERT_TRUE(AreFilesIntact(scenario, {0, ServiceKind::kLog})) << name;
+    scenario.CommitRandomRequests(5);
+    scenario.GetMachine(0).CutPower();
+    scenario.GetMachine(0).Start();
+    scenario.CheckAllLinks();
+  }
+}
+
+TEST(ScrubTest, LeaderYieldsIfItsFollowersNeedItsCorruptRecord) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(5, 1, 1));
+  config.settings.set_log_member_count(5);
+  config.options.checkpoint_interval = 600s;
+  config.keeps_resume_tokens = true;
+  Scenario scenario(config);
+  const NodeId leader = scenario.monitor().status().leader;
+  const auto get_follower = [&](NodeId rank) -> Machine& {
+    return scenario.GetMachine((leader + rank) % 5);
+  };
+  get_follower(1).Crash();
+  get_follower(2).Crash();
+  scenario.CommitRandomRequests(200);
+  ASSERT_EQ(scenario.monitor().status().leader, leader);
+  CorruptFirstRecord(scenario, leader);
+  // Every majority now needs a follower that lacks the record.
+  get_follower(3).Crash();
+  get_follower(1).Start();
+  get_follower(2).Start();
+  scenario.CheckAllLinks();
 }
 
 TEST(ScrubTest, IdleSlotRewritesAMissingOutdatedOrForeignCheckpoint) {

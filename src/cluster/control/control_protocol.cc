@@ -104,7 +104,9 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
   if (health_ && !health_->wait_reason.empty()) reply.set_wait_reason(health_->wait_reason);
   reply.set_is_log_full(status.is_full);
   reply.set_required_checkpoint_version(
-      (status.is_between_bulk_runs ? bounds.last_version : required_checkpoint_version_).value);
+      std::max(status.is_between_bulk_runs ? bounds.last_version : required_checkpoint_version_,
+               status.corrupt_version.value_or(Version(0)))
+          .value);
   reply.set_site_name_bytes(status.site_name_bytes);
   reply.set_link_count(link_count_);
   reply.set_has_recent_majority(status.majority_time > context_.now - kMaxMajorityAge);
@@ -154,18 +156,37 @@ void ControlProtocol::TruncateLog() {
   const LogBounds& bounds = context_.bounds;
   Version version = bounds.last_epoch_version;
   Epoch epoch = bounds.last_epoch;
+  // No replica can replay the only log across a corrupt record. One that has not passed it must
+  // download another's checkpoint, as it does after the truncation.
+  const Version min_usable_version = context_.members.voters_size() == 1
+                                         ? context_.status.corrupt_version.value_or(Version(0))
+                                         : Version(0);
   VisitReplicaSets(
       reports_.placement(), [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
-        for (const NodeId node : replicas.nodes()) {
+        const auto get_claim = [&](NodeId node) {
           const wire::ReplicaReport* report = reports_.FindClaim({node, service}, slot);
-          if (report == nullptr) report = &wire::ReplicaReport::default_instance();
-          version = std::min(version, Version(report->checkpoint_version()));
+          return report ? report : &wire::ReplicaReport::default_instance();
+        };
+        const auto is_usable = [&](NodeId node) {
+          return Version(get_claim(node)->checkpoint_version()) >= min_usable_version;
+        };
+        // A next slot is assembled from the checkpoints of the active ones.
+        const bool has_source =
+            std::ranges::any_of(replicas.nodes(), is_usable) ||
+            (service == ServiceKind::kShard && !IsActiveSlot(reports_.placement(), slot));
+        for (const NodeId node : replicas.nodes()) {
+          if (has_source && !is_usable(node)) continue;
+          version = std::min(version, Version(get_claim(node)->checkpoint_version()));
           if (service == ServiceKind::kForest) {
-            epoch = std::min(epoch, Epoch(report->checkpoint_epoch()));
+            epoch = std::min(epoch, Epoch(get_claim(node)->checkpoint_epoch()));
           }
         }
       });
-  if (version > bounds.truncated_version && epoch >= bounds.truncated_epoch) {
+  // A recomputation of the forest commits an epoch without a version. At the base version, new
+  // replicas replay all epochs.
+  if (version > bounds.base_version && version >= bounds.truncated_version &&
+      epoch >= bounds.truncated_epoch &&
+      (version > bounds.truncated_version || epoch > bounds.truncated_epoch)) {
     context_.AddAction(ProposeTruncationAction{version, epoch, reports_.placement().revision()});
   }
 }

@@ -1,0 +1,34 @@
+# Reading a corrupt record stopped the log
+
+**Found by** independent testers (models). One bit was flipped in a retained record of a one-node cluster. The scrub advised a backup, or
+adding nodes. Either read the record, the log stopped for good, and `spantree recover` kept 1 of 200,001 links. With three members of which
+one was down, a restarting replica took a second member out of the majority in the same way.
+
+**Cause.** `Replica::LoadPayloads` restarted the member for any unreadable record. A restart keeps only the entries before the damage,
+which is right only if a leader can supply the others. The scrub's repair waited for a permit for that reason, but the read did not.
+
+**Fix.** A read only fails, with `UNAVAILABLE`, so its caller tries another member. The damage then ends in one of three ways.
+
+| Damage | Repair |
+|---|---|
+| A record, while all of at least three members run | The repair permit, as before |
+| A record, otherwise | The log is truncated past it. A leader demands the checkpoints at once; a follower waits for the periodic ones. |
+| The term file, the snapshot file or the synced end | The member rewrites them from memory. The scrub now checks the synced end too. |
+
+Two further cases showed in the design:
+
+- A node that joins a one-member log gets replicas, which claim version 0 and replay the log. They cannot pass the record, and their claims
+  would prevent the truncation. So with one voter, the truncation ignores claims before the record if another replica of the same set has
+  passed it. Those replicas then download that checkpoint.
+- With five members, every majority can need a follower that lacks the record, and then no truncation commits. The leader therefore transfers
+  its leadership, once, so that two damaged members do not pass it back and forth.
+
+Repairing the single record from a peer was rejected without a trial: it needs a new message, and does nothing for a log of one member.
+
+**What remains.** A log of one member that restarts between the damage and the truncation still needs a recovery. A follower's damage is in
+its log and metrics, but not among the problems of `spantree status`.
+
+**Cost.** One extra checkpoint of every replica for each damage that a leader finds.
+
+**Tests.** `test_corrupt_log.py`, `ScrubTest.OnlyLogMemberRewritesItsMetadata` and `LeaderYieldsIfItsFollowersNeedItsCorruptRecord`.
+`CorruptLogMemberKeepsVotingWhileItIsNeeded` now damages a record instead of the term file, which no longer needs a permit.
