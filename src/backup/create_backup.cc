@@ -7,6 +7,7 @@
 #include "backup/backup.h"
 #include "backup/backup_client.h"
 #include "io/checkpoint_transfer.h"
+#include "io/directory_lock.h"
 #include "io/posix_file_system.h"
 #include "io/slot_checkpoint.h"
 #include "io/struct_codec.h"
@@ -258,18 +259,27 @@ class BackupAttempt {
   std::vector<std::future<void>> downloads_;  // Last, so that they end before the other members.
 };
 
+void CheckDirectoryIsEmpty(FileSystem& files, const std::filesystem::path& directory) {
+  std::vector<std::string> names = files.ListFiles();
+  std::erase(names, kLockFileName);
+  if (!names.empty()) throw IoError(fmt::format("directory {} is not empty", directory.native()));
+}
+
 }  // namespace
 
 BackupManifest CreateBackup(const ClientOptions& options, const std::filesystem::path& directory,
                             const ProgressCallback& on_progress) {
   const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory);
-  if (!files->ListFiles().empty()) {
-    throw IoError(fmt::format("directory {} is not empty", directory.native()));
-  }
-  SyncDirectoryPath(directory);
+  // The first check keeps the lock file out of another directory.
+  CheckDirectoryIsEmpty(*files, directory);
+  const FileDescriptor lock = LockDirectory(directory, Duration::zero());
+  CheckDirectoryIsEmpty(*files, directory);
   for (int attempt = 1;; ++attempt) {
     try {
-      return BackupAttempt(options, directory, *files, on_progress).Run();
+      BackupManifest manifest = BackupAttempt(options, directory, *files, on_progress).Run();
+      // Only a directory that is not empty may lose its lock file, or two could be locked at once.
+      files->RemoveFile(kLockFileName);
+      return manifest;
     } catch (const CallError& error) {
       if (error.code() != wire::HISTORY_TRUNCATED || attempt == kMaxBackupAttempts) throw;
     }

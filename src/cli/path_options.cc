@@ -1,8 +1,7 @@
 #include "cli/path_options.h"
 
-#include <fnmatch.h>
-
 #include <filesystem>
+#include <regex>
 
 #include "format/fields.h"
 #include "graph/check.h"
@@ -10,15 +9,15 @@
 namespace spantree {
 namespace {
 
-// As for scp and rclone, a path is remote if its first component has a colon. The colon of a time,
-// as in backup-2030-01-31T23:59, does not count. A leading backslash names a Windows share.
+// As for scp and rclone, a path is remote if its first component has a colon. That of a date with a
+// time, as in backup-2030-01-31T23:59, does not count. A leading backslash names a Windows share.
 bool IsRemotePath(const std::string& path) {
   if (path.starts_with('\\')) return true;
   const size_t colon_index = path.find(':');
   if (colon_index >= path.find('/')) return false;
-  if (colon_index < 2 || path.find('@') < colon_index) return true;
-  const std::string suffix = path.substr(colon_index - 2) + '/';
-  return fnmatch("[0-2][0-9]:[0-5][0-9][!0-9]*", suffix.c_str(), 0) != 0;
+  const std::regex timestamp(R"(\d{4}-?[01]\d-?[0-3]\d[T_ .-][0-2]\d:[0-5]\d\D?$)");
+  return path.find('@') < colon_index ||
+         !std::regex_search(path.substr(0, colon_index + 4), timestamp);
 }
 
 void CheckLocalPath(std::string_view option_name, const std::string& path, bool is_directory) {

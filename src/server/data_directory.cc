@@ -1,10 +1,6 @@
 #include "server/data_directory.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <array>
-#include <thread>
 
 #include "cluster/topology/node_table.h"
 #include "cluster/topology/protocol_upgrade.h"
@@ -17,7 +13,6 @@
 namespace spantree {
 namespace {
 
-constexpr const char* kLockFileName = "lock";
 constexpr const char* kIdentityFileName = "identity";
 // A program of version 1 would copy the origin of one file into all files that it writes. One of
 // version 2 would ignore an interrupted recovery, and let one generation replace another.
@@ -26,7 +21,6 @@ constexpr std::array kReadableFormatFields = {"format version 1", "format versio
 constexpr std::string_view kClusterNamePrefix = "cluster name ";
 constexpr std::string_view kAddressPrefix = "address ";
 constexpr std::string_view kProtocolPrefix = "protocol version ";
-constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
 
 [[noreturn]] void ThrowMismatch(const std::filesystem::path& directory, std::string_view prefix,
                                 std::string_view stored_value, std::string_view own_value) {
@@ -91,26 +85,6 @@ uint32_t FindProtocolVersion(const std::filesystem::path& directory,
 }
 
 }  // namespace
-
-FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration timeout) {
-  OpenPosixFileSystem(directory);  // Creates it.
-  SyncDirectoryPath(directory);
-  FileDescriptor lock(
-      open((directory / kLockFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (lock.get() < 0 || flock(lock.get(), LOCK_EX | LOCK_NB) < 0) {
-    if (const int error_number = errno; error_number != EWOULDBLOCK) {
-      throw IoError(fmt::format("cannot lock data directory {}: {}", directory.native(),
-                                std::generic_category().message(error_number)));
-    }
-    if (std::chrono::steady_clock::now() >= deadline) {
-      throw IoError(fmt::format("data directory {} is in use by another process; stop that first",
-                                directory.native()));
-    }
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
-  return lock;
-}
 
 uint32_t ReadProtocolVersion(const std::filesystem::path& directory) {
   return FindProtocolVersion(directory, ReadIdentityFile(directory));

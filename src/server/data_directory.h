@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "cluster/control/membership_file.h"
-#include "io/file_descriptor.h"
+#include "io/directory_lock.h"
 #include "io/protocol_version.h"
 #include "io/runtime.h"
 
@@ -15,10 +15,6 @@ struct NodeIdentity {
   std::string address;  // The advertised host and peer port.
   uint32_t protocol_version = kFirstNegotiatedProtocol;
 };
-
-// Creates `directory` if needed, and locks it until the result is closed or the process ends. Waits
-// up to `timeout` for the holder, which may have been killed just now. Throws IoError.
-FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration timeout);
 
 // The protocol version of the files in `directory`. Throws InputError if this program does not
 // support it.

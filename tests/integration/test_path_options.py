@@ -55,6 +55,8 @@ def test_every_directory_must_be_local(tmp_path, arguments):
         ":s3:a",
         "user@nas01:12/a",
         "10.0.0.12:2030",
+        "nas01:30",
+        "nas-01:30/nightly",
         "[::1]:a",
         "C:\\a",
         r"\\nas\a",
@@ -85,7 +87,8 @@ def test_local_paths_may_have_a_colon(start_cluster, tmp_path):
     result = run_in_directory(tmp_path, "import", "graph:v2.csv", SPANTREE_ENDPOINTS=endpoint)
     assert result.returncode == 0, result.stderr
     assert_refused(tmp_path, "backup s3://backups/nightly", "is a URL", SPANTREE_ENDPOINTS=endpoint)
-    for path in "backup-2030-01-31T23:59:00+01:00", "./s3://backups", "./-", f"{tmp_path}/a:b":
+    timestamps = "backup-2030-01-31T23:59:00+01:00", "20300131_23:59"
+    for path in *timestamps, "./s3://backups", "./-", f"{tmp_path}/a:b":
         result = run_in_directory(tmp_path, "backup", path, SPANTREE_ENDPOINTS=endpoint)
         assert result.returncode == 0, result.stderr
         assert (tmp_path / path / "manifest.json").exists()
