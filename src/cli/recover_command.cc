@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -6,8 +7,10 @@
 #include "cli/recovery_text.h"
 #include "format/fields.h"
 #include "format/file_streams.h"
+#include "io/file_descriptor.h"
 #include "io/logging.h"
 #include "server/directory_recovery.h"
+#include "server/omitted_nodes.h"
 #include "server/peer_address.h"
 
 namespace spantree {
@@ -61,12 +64,22 @@ std::map<NodeId, wire::PeerAddress> ParseAddressChanges(
   return addresses;
 }
 
+// Some survivors may have applied that plan, and the others then need it.
+InputError MakeExistingPlanError(const std::string& path) {
+  return InputError(
+      fmt::format("--output {} exists; apply that plan, or choose another file", path));
+}
+
+// Another command may have created the file while this one read the directories.
+void WriteNewPlanFile(const std::string& path, const wire::RecoveryPlan& plan) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (file.get() < 0 && errno == EEXIST) throw MakeExistingPlanError(path);
+  OutputFile(path).AppendText(EncodePlan(plan));
+}
+
 void RunPlan(const RecoverArguments& arguments) {
-  // Some survivors may have applied that plan, and the others then need it.
-  if (std::filesystem::exists(arguments.plan_path)) {
-    throw InputError(fmt::format("--output {} exists; apply that plan, or choose another file",
-                                 arguments.plan_path));
-  }
+  if (std::filesystem::exists(arguments.plan_path))
+    throw MakeExistingPlanError(arguments.plan_path);
   std::vector<wire::DirectorySummary> summaries;
   for (const std::string& path : arguments.paths) {
     if (std::filesystem::is_directory(path)) {
@@ -79,7 +92,8 @@ void RunPlan(const RecoverArguments& arguments) {
   options.source_node = arguments.source_node;
   options.new_addresses = ParseAddressChanges(arguments.address_changes, summaries);
   const wire::RecoveryPlan plan = PlanRecovery(summaries, options);
-  OutputFile(arguments.plan_path).AppendText(EncodePlan(plan));
+  CheckOmittedNodesAreStopped(plan);
+  WriteNewPlanFile(arguments.plan_path, plan);
   if (arguments.is_json) return WriteOutput(FormatPlanReportAsJson(plan));
   WriteOutput(fmt::format(
       "{}\nNothing has changed yet. Run `spantree recover apply {} DATA_DIR` for each node of the "
@@ -90,6 +104,7 @@ void RunPlan(const RecoverArguments& arguments) {
 void RunApply(const RecoverArguments& arguments) {
   const wire::RecoveryPlan plan = ReadPlanFile(arguments.plan_path);
   std::ranges::for_each(arguments.paths, CheckOwner);
+  CheckOmittedNodesAreStopped(plan);
   // A refusal must not leave the directories in two generations.
   for (const std::string& directory : std::span(arguments.paths).subspan(1)) {
     CheckDataDirectory(directory, plan);

@@ -100,8 +100,9 @@ std::string DescribeLossEvidence(const wire::RecoveryPlan& plan) {
   if (!HasLostLogMajority(plan)) return "";
   return fmt::format(
       "WRITES MAY BE LOST: {} of the {} log members (node ids {}) have no intact log among the "
-      "survivors",
-      plan.lost_voters_size(), plan.previous_voter_count(), fmt::join(plan.lost_voters(), ", "));
+      "survivors{}",
+      plan.lost_voters_size(), plan.previous_voter_count(), fmt::join(plan.lost_voters(), ", "),
+      plan.is_changing_voters() ? ", and a change of the members was in progress" : "");
 }
 
 std::string DescribeKeptWrites(const wire::RecoveryPlan& plan) {

@@ -3,6 +3,7 @@
 
 #include "io/supported_protocols.h"
 #include "log/messages.h"
+#include "log/recovered_nodes.h"
 #include "log/version_gap.h"
 
 namespace spantree {
@@ -184,6 +185,7 @@ void Sequencer::RefuseFinally(const Caller& caller, const Error& error, Version 
 // Deltas and commands are exempt: they lead to the truncation that frees space.
 std::optional<Error> Sequencer::CheckStorage() const {
   if (write_refusal_) return write_refusal_;
+  if (auto refusal = CheckRecoveredNodes(committed_.placement())) return refusal;
   if (raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum()) {
     return Error{
         wire::DISK_FULL,

@@ -143,6 +143,7 @@ void RecordLostNodes(const wire::Placement& previous, const Survivors& survivors
     if (!survivors.contains(node.id())) *plan.add_removed_nodes() = node;
   }
   plan.set_previous_voter_count(previous.log_members().voters_size());
+  plan.set_is_changing_voters(!previous.log_members().target().empty());
   for (const NodeId voter : previous.log_members().voters()) {
     const auto entry = survivors.find(voter);
     if (entry == survivors.end() || !entry->second->has_log() ||
@@ -193,6 +194,9 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   if (MayHaveForeignDelta(log, survivors, options, plan)) DistrustLastDelta(log, plan);
   VerifySlotCheckpoints(source, survivors, plan);
   PlanMap(log.placement(), survivors, options, plan);
+  plan.set_has_only_new_addresses(std::ranges::all_of(
+      plan.placement().nodes(),
+      [&](const auto& node) { return !FindNodeByAddress(log.placement(), node.address()); }));
   plan.set_kept_version(log.last_version());
   plan.set_max_seen_version(FindMaximum(survivors, &wire::DirectorySummary::max_version));
   plan.set_first_version(
@@ -214,8 +218,11 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   return plan;
 }
 
+// During a member change, the lost nodes may have used a list with one voter more or fewer. Half of
+// the known voters then suffice for a majority. Each further step needs a commit by such a list.
 bool HasLostLogMajority(const wire::RecoveryPlan& plan) {
-  return 2 * static_cast<uint32_t>(plan.lost_voters_size()) > plan.previous_voter_count();
+  const auto lost_count = static_cast<uint32_t>(plan.lost_voters_size());
+  return 2 * lost_count + (plan.is_changing_voters() ? 1 : 0) > plan.previous_voter_count();
 }
 
 }  // namespace spantree

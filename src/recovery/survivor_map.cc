@@ -95,6 +95,7 @@ wire::Placement CreateSurvivorMap(const wire::Placement& previous, const Survivo
   placement.clear_silent_removal_ids();
   placement.clear_silent_removal_count();
   placement.clear_removed_nodes();
+  placement.clear_recovered_nodes();
   placement.clear_next_slots();
   placement.clear_retired_slots();
   ChangeAddresses(placement, new_addresses);

@@ -78,6 +78,8 @@ TlsContext LoadClientTlsContext(const path& ca_file) {
   return TlsContext(context);
 }
 
+TlsContext CreateUnverifiedTlsContext() { return TlsContext(CreateContext()); }
+
 TlsContext LoadHttpsTlsContext(const path& security_directory) {
   const path certificate = security_directory / kNodeCertificateFileName;
   const path key = security_directory / kNodeKeyFileName;

@@ -20,6 +20,8 @@ inline constexpr const char* kNodeKeyFileName = "node.key";
 // Trusts the certificates in `ca_file`, or those of the system if it is empty. They need not be
 // self-signed.
 TlsContext LoadClientTlsContext(const std::filesystem::path& ca_file);
+// Accepts any server. Only for a request without a secret, whose reply an impostor cannot misuse.
+TlsContext CreateUnverifiedTlsContext();
 // Presents the node's certificate, and requests none.
 TlsContext LoadHttpsTlsContext(const std::filesystem::path& security_directory);
 // For both ends of a connection between nodes. The direct issuer of the peer's certificate must be

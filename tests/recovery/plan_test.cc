@@ -48,6 +48,23 @@ TEST_F(PlanTest, ContinuesTheHighestLogAndListsOnlyTheSurvivors) {
   EXPECT_THAT(cluster.MakePlan({0, 1, 2}).lost_voters(), IsEmpty());
 }
 
+TEST_F(PlanTest, HalfOfTheVotersCanBeALostMajorityDuringAMemberChange) {
+  StopWithOutdatedNode();
+  for (const bool has_target : {false, true}) {
+    std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(2)};
+    wire::LogMembers& members =
+        *summaries[1].mutable_log()->mutable_placement()->mutable_log_members();
+    members.add_voters(3);
+    if (has_target) {
+      *members.mutable_target() = members.voters();
+      members.add_target(4);
+    }
+    const wire::RecoveryPlan plan = PlanRecovery(summaries, {.generation_id = 1});
+    EXPECT_THAT(plan.lost_voters(), ElementsAre(1, 3));
+    EXPECT_EQ(HasLostLogMajority(plan), has_target);
+  }
+}
+
 TEST_F(PlanTest, ReportsTheLossThatACorruptLogOrACheckpointShows) {
   StopWithOutdatedNode();
   WriteSlotCheckpoint(1, /*slot_index=*/1, /*version=*/2);

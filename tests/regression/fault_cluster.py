@@ -286,6 +286,15 @@ class FaultCluster:
         (self.start_and_wait if waits else self.start_nodes)(survivors)
         return plan.stdout
 
+    def recover_beside_nodes(self, survivors, running_nodes):
+        """The proxy cuts off only peers, so a pause hides `running_nodes` from the command."""
+        for node in running_nodes:
+            self.pause_node(node)
+        report = self.recover_nodes(survivors)
+        for node in running_nodes:
+            self.resume_node(node)
+        return report
+
     def rejoin_node(self, node):
         """The remedy for a node that has missed a recovery."""
         self.replace_disk(node)

@@ -3,6 +3,8 @@
 import contextlib
 import http.client
 import json
+import os
+import socket
 import subprocess
 import tarfile
 import threading
@@ -10,6 +12,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from cluster_processes import run_command
 from fault_cluster import list_read_targets, make_put, wait_for_result
 from first_release_cluster import ARCHIVE_DIRECTORY
 from low_base_backups import LOST_VERSION
@@ -209,3 +212,36 @@ def test_version_gap_is_refused_to_an_earlier_release(make_cluster, tmp_path):
     for name, format_version in (("before", 1), ("after", 2)):
         manifest = json.loads((tmp_path / name / "manifest.json").read_text())
         assert manifest["format_version"] == format_version
+
+
+def test_second_backup_is_refused_while_the_first_waits_for_its_cluster(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1)
+    directory = tmp_path / "backup"
+    with socket.create_server(("127.0.0.1", 0)) as silent_node:
+        endpoint = f"127.0.0.1:{silent_node.getsockname()[1]}"
+        first = subprocess.Popen([cluster.binary, "backup", directory, "--endpoints", endpoint])
+        try:
+            with silent_node.accept()[0]:
+                second = cluster.run_command("backup", directory)
+        finally:
+            first.kill()
+            first.wait()
+    assert second.returncode == 1 and "in use by another process" in second.stderr
+    assert cluster.run_command("backup", directory).returncode == 0
+    assert not (directory / "lock").exists()
+
+
+def test_plan_does_not_replace_a_file_that_appears_meanwhile(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    summary = run_command("recover", "summary", cluster.get_data_directory(0)).stdout
+    os.mkfifo(tmp_path / "summaries")
+    command = [cluster.binary, "recover", "plan", tmp_path / "summaries", "-o", cluster.plan_path]
+    with subprocess.Popen(command) as process, open(tmp_path / "summaries", "w") as pipe:
+        cluster.plan_path.write_text("another plan")
+        pipe.write(summary)
+    assert process.returncode == 1 and cluster.plan_path.read_text() == "another plan"

@@ -1,9 +1,10 @@
 #include "cluster/control/health_summary.h"
 
+#include "cluster/member/status_bounds.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/roles.h"
-#include "io/struct_codec.h"
 #include "log/messages.h"
+#include "log/recovered_nodes.h"
 
 namespace spantree {
 namespace {
@@ -161,6 +162,21 @@ HealthSummary SummarizeHealth(const ControlContext& context, const ReportTable& 
     // A dropped forest replica accepts exports until it learns of the new placement.
     if (!health.is_serving.contains(address)) health.is_healthy = false;
   }
+  if (const std::optional<Error> refusal = CheckRecoveredNodes(reports.placement())) {
+    health.is_healthy = false;
+    health.problems.push_back(refusal->message);
+  }
+  if (const auto problem = reports.generations().DescribeCompetingGeneration(context.now)) {
+    health.is_healthy = false;
+    health.problems.push_back(*problem);
+  }
+  if (context.status.has_corrupt_file) {
+    health.is_healthy = false;
+    health.problems.push_back(fmt::format(
+        "the log of node {} has a corrupt file; keep that node running until it has repaired the "
+        "file, or until all replicas have written the checkpoints that make it unnecessary",
+        context.node));
+  }
   AppendNodeProblems(reports, health.problems);
   if (IsChangingSlotCount(reports.placement())) {
     health.is_healthy = false;
@@ -179,7 +195,7 @@ wire::StatusReply MakeStatusReply(const ControlContext& context, const ReportTab
   const wire::Placement& placement = reports.placement();
   status.set_leader(context.node);
   if (health.coordinator) status.set_coordinator(*health.coordinator);
-  status.set_bounds(std::string(GetStructBytes(context.bounds)));
+  status.set_bounds(EncodeStatusBounds(context.bounds));
   status.set_is_healthy(health.is_healthy && HasAllLogMembers(placement, context.members));
 
   const LogStatus& log_status = context.status;

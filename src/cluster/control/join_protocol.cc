@@ -18,8 +18,10 @@ NodeId GetTemporaryId(const wire::PeerAddress& own_address) {
   return kFirstTemporaryId + HashAddress(own_address);
 }
 
+NodeId GetAliasId(const wire::PeerAddress& address) { return kFirstAliasId + HashAddress(address); }
+
 Address RegisterAlias(Runtime& runtime, const wire::PeerAddress& address) {
-  const NodeId alias = kFirstAliasId + HashAddress(address);
+  const NodeId alias = GetAliasId(address);
   runtime.SetPeerAddress(alias, address);
   return {alias, ServiceKind::kGateway};
 }

@@ -17,6 +17,8 @@ inline wire::MembershipMessage& AddMembership(wire::Message& message) {
 NodeId GetTemporaryId(const wire::PeerAddress& own_address);
 // Returns the gateway of whichever node listens at `address`.
 Address RegisterAlias(Runtime& runtime, const wire::PeerAddress& address);
+// The id that RegisterAlias assigns to `address`.
+NodeId GetAliasId(const wire::PeerAddress& address);
 
 // Replies with an error and returns false if `request` names another cluster than `own_request`.
 bool CheckClusterName(Rpc& rpc, const Caller& caller, const wire::JoinRequest& request,

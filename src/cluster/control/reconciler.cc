@@ -130,6 +130,9 @@ void Reconciler::Reconcile() {
     next.clear_next_slots();
   }
   RecordCancelledResize(placement, next);
+  reports_.generations().UpdateMap(
+      next, [this](NodeId node) { return reports_.IsNodeReachable({node, ServiceKind::kGateway}); },
+      context_.now);
   retained_node_ = FindRetainedNode(next, get_cached_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);

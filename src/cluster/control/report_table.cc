@@ -95,6 +95,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
     for (const NodeId node : report.superseded_nodes()) {
       if (FindNode(*placement_, node)) superseded_times_[node] = now;
     }
+    generations_.AddReport(report, now + GetReportTimeout());
     const auto service = static_cast<ServiceKind>(report.service());
     if (service == ServiceKind::kGateway) {
       failed_gateways_.erase(report.node());

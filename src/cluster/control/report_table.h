@@ -10,6 +10,7 @@
 
 #include "cluster/control/capacity_table.h"
 #include "cluster/control/control_context.h"
+#include "cluster/control/generation_table.h"
 #include "cluster/control/outage_table.h"
 #include "cluster/control/restart_monitor.h"
 #include "cluster/topology/placement.h"
@@ -48,6 +49,7 @@ class ReportTable {
   // For the reply to the last batch.
   const wire::ReportStamp& stamp() const { return stamp_; }
   CapacityTable& capacities() { return capacities_; }
+  const GenerationTable& generations() const { return generations_; }
 
   // Forgets all reports. SetPlacement must follow.
   void StartTerm(uint64_t term);
@@ -103,7 +105,8 @@ class ReportTable {
   std::shared_ptr<const wire::Placement> placement_;
   uint64_t claim_revision_ = 0;
   std::map<Address, ServiceState> services_;
-  CapacityTable capacities_;                       // Remains valid in later terms.
+  CapacityTable capacities_;  // Remains valid in later terms.
+  GenerationTable generations_;
   std::map<NodeId, TimePoint> batch_times_;        // Of each hub's last batch.
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
   std::map<NodeId, TimePoint> superseded_times_;   // Of the last report that named each node.

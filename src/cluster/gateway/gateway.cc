@@ -4,11 +4,11 @@
 
 #include "cluster/control/founder_table.h"
 #include "cluster/control/health_prober.h"
+#include "cluster/member/status_bounds.h"
 #include "cluster/topology/placement.h"
 #include "cluster/topology/protocol_upgrade.h"
 #include "io/logging.h"
 #include "io/map_result.h"
-#include "io/struct_codec.h"
 #include "log/version_gap.h"
 #include "raft/members.h"
 
@@ -22,7 +22,7 @@ ClusterStatus DecodeStatus(const wire::Message& message, const wire::Placement& 
   ClusterStatus status{.leader = reply.leader(),
                        .is_available = reply.is_available(),
                        .is_healthy = reply.is_healthy(),
-                       .bounds = DecodeStruct<LogBounds>(reply.bounds()),
+                       .bounds = DecodeStatusBounds(reply.bounds()),
                        .outage_cause = reply.outage_cause()};
   if (reply.has_coordinator()) status.coordinator = reply.coordinator();
   for (const wire::StatusReply::Service& service : reply.services()) {
@@ -83,6 +83,18 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   membership_.store().FillReport(report);
   for (const NodeId peer : status_.ListSupersededPeers(runtime().GetTime())) {
     report.add_superseded_nodes(peer);
+  }
+  // Only the reply to a notice counts, since that shows who runs at the node's address.
+  for (const auto& [peer, generation_id] : status_.ListSuccessorPeers(runtime().GetTime())) {
+    for (const wire::NodeInfo& node : placement().nodes()) {
+      if (GetAliasId(node.address()) != peer) continue;
+      wire::RecoveredNode& entry = *report.add_recovered_nodes();
+      entry.set_node(node.id());
+      entry.set_generation_id(generation_id);
+    }
+  }
+  if (const auto generation_id = status_.FindCompetingGeneration(runtime().GetTime())) {
+    report.set_competing_generation_id(*generation_id);
   }
   auto& metrics = *report.mutable_metrics();
   const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();

@@ -1,6 +1,7 @@
 #include "cluster/history/fenced_service.h"
 
 #include "io/logging.h"
+#include "log/history_merge.h"
 
 namespace spantree {
 namespace {
@@ -67,7 +68,15 @@ void FencedService::HandleMessage(Address last_hop, wire::Message message) {
   const bool is_stamped =
       message.has_stamp() && (sender.node != GetAddress().node ||
                               message.stamp().generation_id() != witness_.generation_id());
-  if (is_stamped && !CheckStamp(sender, message.stamp())) return;
+  if (is_stamped && !CheckStamp(sender, message.stamp())) {
+    const wire::ClusterNotice& notice = message.cluster().membership().cluster_notice();
+    const uint64_t generation_id = message.stamp().generation_id();
+    if (generation_id != witness_.generation_id() && notice.has_leader() &&
+        notice.lists_receiver()) {
+      status_.RecordCompetingGeneration(generation_id, GetTime());
+    }
+    return;
+  }
   if (IsOutdated()) RestartService();
   if (service_) service_->HandleMessage(sender, std::move(message));
 }
@@ -93,6 +102,11 @@ void FencedService::HandleExchange(Address sender, const wire::HistoryExchange& 
     WriteLogLine(Severity::kWarning, GetAddress(),
                  fmt::format("ignoring node {} of generation {}; this node is of generation {}",
                              sender.node, generation_id, witness_.generation_id()));
+  }
+  if (generation_id != witness_.generation_id() &&
+      exchange.history().cluster_id() == witness_.cluster_id() &&
+      IsSuccessor(exchange.history(), witness_.GetHistory())) {
+    status_.RecordSuccessorPeer(sender.node, generation_id, GetTime());
   }
   if (exchange.needs_reply()) SendHistory(sender, /*needs_reply=*/false);
   const bool has_new_successor = !had_successor && witness_.has_successor();

@@ -5,6 +5,11 @@
 namespace spantree {
 namespace {
 
+constexpr Duration kPeerContactTimeout = std::chrono::seconds(10);
+
+}  // namespace
+namespace {
+
 constexpr std::string_view kInitialWork = "it has not reported to the log leader";
 
 }  // namespace
@@ -56,9 +61,39 @@ std::vector<NodeId> NodeStatusStore::ListSupersededPeers(TimePoint now) const {
   const std::lock_guard lock(mutex_);
   std::vector<NodeId> peers;
   for (const auto& [peer, time] : superseded_peer_times_) {
-    if (now - time < std::chrono::seconds(10)) peers.push_back(peer);
+    if (now - time < kPeerContactTimeout) peers.push_back(peer);
   }
   return peers;
+}
+
+void NodeStatusStore::RecordSuccessorPeer(NodeId peer, uint64_t generation_id, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(successor_peers_, [now](const auto& entry) {
+    return now - entry.second.time >= kPeerContactTimeout;
+  });
+  successor_peers_[peer] = {generation_id, now};
+}
+
+std::map<NodeId, uint64_t> NodeStatusStore::ListSuccessorPeers(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  std::map<NodeId, uint64_t> generation_ids;
+  for (const auto& [peer, contact] : successor_peers_) {
+    if (now - contact.time < kPeerContactTimeout) generation_ids[peer] = contact.generation_id;
+  }
+  return generation_ids;
+}
+
+void NodeStatusStore::RecordCompetingGeneration(uint64_t generation_id, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  competing_generation_ = {generation_id, now};
+}
+
+std::optional<uint64_t> NodeStatusStore::FindCompetingGeneration(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  if (!competing_generation_ || now - competing_generation_->time >= kPeerContactTimeout) {
+    return std::nullopt;
+  }
+  return competing_generation_->generation_id;
 }
 
 NodeStatus NodeStatusStore::GetStatus() const {

@@ -54,8 +54,21 @@ class NodeStatusStore {
   void RecordSupersededPeer(NodeId peer, TimePoint now);
   // Those of the last 10 s.
   std::vector<NodeId> ListSupersededPeers(TimePoint now) const;
+  // A later generation has answered as `peer`, which may be an alias.
+  void RecordSuccessorPeer(NodeId peer, uint64_t generation_id, TimePoint now);
+  // The generation ids of those of the last 10 s.
+  std::map<NodeId, uint64_t> ListSuccessorPeers(TimePoint now) const;
+  // Another generation that has a leader lists this node's address.
+  void RecordCompetingGeneration(uint64_t generation_id, TimePoint now);
+  // That of the last 10 s.
+  std::optional<uint64_t> FindCompetingGeneration(TimePoint now) const;
 
  private:
+  struct GenerationContact {
+    uint64_t generation_id = 0;
+    TimePoint time;
+  };
+
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
@@ -63,6 +76,8 @@ class NodeStatusStore {
   std::map<ServiceKind, uint64_t> checkpoint_reserves_;
   std::string outages_;
   std::map<NodeId, TimePoint> superseded_peer_times_;
+  std::map<NodeId, GenerationContact> successor_peers_;
+  std::optional<GenerationContact> competing_generation_;
 };
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);
