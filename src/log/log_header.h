@@ -51,7 +51,10 @@ inline LogHeader GetLastLogHeader(const RaftLog& log) { return ToLogHeader(log.G
 // Returns the leader's commit index when it appended `delta`. That prefix has the delta's updates
 // and its base epoch. It is 0 for an unbound delta, which a leader of release 0.2.0 or earlier
 // appended: a deposed one may have had other updates at those versions.
-inline LogIndex GetDeltaCommitIndex(const LogHeader& delta) { return delta.sequence; }
+// Release 5f70cec stored a Unix time in milliseconds in the field, which exceeds every index.
+inline LogIndex GetDeltaCommitIndex(const LogHeader& delta) {
+  return delta.sequence < delta.index ? delta.sequence : 0;
+}
 inline void SetDeltaCommitIndex(LogHeader& delta, LogIndex index) { delta.sequence = index; }
 
 // These return the index of the first update or delta after the argument.

@@ -116,8 +116,8 @@ class Cluster:
     def endpoints(self) -> list[str]:
         return [node["http"] for node in self.nodes]
 
-    def start(self) -> None:
-        command = [str(BINARY), "cluster", "up", "--data-dir", str(self.directory)]
+    def start(self, binary: Path = BINARY) -> None:
+        command = [str(binary), "cluster", "up", "--data-dir", str(self.directory)]
         command += ["--nodes", str(self.node_count), "--base-port", str(self.base_port)]
         self._supervisor = subprocess.Popen(
             [*command, *self.flags], stdout=subprocess.PIPE, text=True

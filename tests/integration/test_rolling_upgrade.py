@@ -22,12 +22,13 @@ from cluster_processes import (
 )
 from file_origins import compute_checksum
 
-VERSION = 6
+MIN_VERSION = 6
+VERSION = 7
 NEXT_VERSION = VERSION + 1
 NEXT_VERSION_MARKER = b"encoded with the next protocol version"
 REFUSAL = (
-    f"has protocol version {NEXT_VERSION}, but this program supports only protocol version"
-    f" {VERSION}; use a later release"
+    f"has protocol version {NEXT_VERSION}, but this program supports only protocol versions"
+    f" {MIN_VERSION} to {VERSION}; use a later release"
 )
 
 
@@ -131,7 +132,7 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster):
         refusal = cluster.run_client_command("cluster", "finalize-upgrade")
         assert refusal.returncode == 1
         rows = cluster.run_client_command("nodes", "list").stdout.splitlines()[1:6]
-        assert [row.split()[-2] for row in rows] == ["6-7", "6-7", "6-7", "6", "6"]
+        assert [row.split()[-2] for row in rows] == ["6-8", "6-8", "6-8", "6-7", "6-7"]
         assert [f"node {index} (" in refusal.stderr for index in range(5)] == [0, 0, 0, 1, 1]
 
         replace_binaries(cluster, [3, 4], NEXT_RELEASE_BINARY)
@@ -169,7 +170,7 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster):
             assert ApiClient([endpoint]).fetch_json(path)["protocol_version"] == NEXT_VERSION
         assert fetch_protocol_metrics(endpoint) == {
             "spantree_node_protocol_version": NEXT_VERSION,
-            "spantree_node_min_protocol_version": VERSION,
+            "spantree_node_min_protocol_version": MIN_VERSION,
             "spantree_node_max_protocol_version": NEXT_VERSION,
             "spantree_node_has_protocol_mismatch": 0,
         }
@@ -201,7 +202,7 @@ def test_version_returns_to_a_cluster_map_that_has_lost_it(start_cluster, tmp_pa
     for node_id in range(3):
         cluster.restart_node(node_id)
     cluster.run_json_command("cluster", "finalize-upgrade")
-    wait_until(lambda: b"protocol version 7" in (directories[1] / "identity").read_bytes(), "raise")
+    wait_until(lambda: b"protocol version 8" in (directories[1] / "identity").read_bytes(), "raise")
     for node_id in range(3):
         cluster.kill_node(node_id)
     shutil.copy(directories[1] / "identity", images[1])

@@ -13,7 +13,7 @@ from verified_cluster import assert_contains
 
 # The last is the first after a forced recovery by 0.1.0, with its map from before that recovery.
 @pytest.fixture(
-    params=["release-1.tar.xz", "release-2.tar.xz", "release-3.tar.xz", "release-1-forced.tar.xz"]
+    params=[*(f"release-{number}.tar.xz" for number in range(1, 5)), "release-1-forced.tar.xz"]
 )
 def expected(request, tmp_path):
     """Extracts an archive into `tmp_path`."""
