@@ -1,5 +1,6 @@
 #include "postgres/service_client.h"
 
+#include "client/transport.h"
 #include "format/json_responses.h"
 #include "postgres/connection.h"
 
@@ -7,9 +8,10 @@ namespace spantree::postgres {
 
 void ThrowServiceError(const Error& error) {
   const std::string message = fmt::format("{}: {}", GetErrorCodeName(error.code), error.message);
+  if (error.code == wire::TOO_LARGE || IsSizeRefusal(error)) {
+    throw std::runtime_error(message + "; a lower --batch-rows splits the transaction");
+  }
   switch (error.code) {
-    case wire::TOO_LARGE:
-      throw std::runtime_error(message + "; a lower --batch-rows splits the transaction");
     case wire::INVALID_ARGUMENT:
     case wire::UNAUTHENTICATED:
     case wire::FORBIDDEN:

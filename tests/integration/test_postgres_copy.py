@@ -118,3 +118,14 @@ def test_copy_names_a_repeated_key(sync, key_type, key):
     sync.execute_sql("ALTER TABLE links REPLICA IDENTITY FULL")
     assert '7" is not a valid link: another row has' in sync.start_connector().wait_for_error()
     assert sync.read_version() == 0
+
+
+@pytest.mark.parametrize("sync", [(1, "--memory-limit", "1GiB")], indirect=True)
+def test_request_that_is_too_large_for_the_node_ends_the_connector(sync):
+    """The stored chunks have 100,000 updates, so a lower limit needs a new copy."""
+    sync.flags["--tree-table"] = ""
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 900_000))
+    assert "--batch-rows" in sync.start_connector().wait_for_error()
+    connector = sync.start_connector("--batch-rows", 50_000)
+    connector.wait_for_log("following")
+    assert "in 18 requests" in connector.read_log() and sync.read_version() == 900_000

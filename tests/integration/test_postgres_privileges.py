@@ -1,5 +1,6 @@
 """`spantree sync postgres` runs no code of other roles, and a refused one changes nothing."""
 
+from cluster_processes import wait_until
 from synced_table import INTEGER_TABLE, format_insert
 
 
@@ -76,3 +77,22 @@ def test_other_cluster_is_refused_although_the_table_has_not_changed(sync, start
     assert other_cluster.client.fetch_json("/v1/tree")["version"] == 0
     sync.verify_state()
     assert "reconnecting" not in connector.read_log()
+
+
+def test_restored_cluster_is_refused_while_its_original_is_followed(sync, start_cluster, tmp_path):
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+    connector = sync.start_connector()
+    sync.verify_state()
+    sync.cluster.run_json_command("backup", tmp_path / "backup")
+    restored_cluster = start_cluster(1)
+    restored_cluster.run_json_command("restore", tmp_path / "backup")
+    other_connector = sync.start_connector(endpoints=restored_cluster.endpoints[0])
+    assert "writes to another cluster" in other_connector.wait_for_error()
+    sync.execute_sql(format_insert(51, 51))
+    sync.verify_state()
+    connector.kill()
+    query = "SELECT slot_name FROM pg_replication_slots WHERE NOT active"
+    wait_until(lambda: sync.execute_sql(query), "the slot is released")
+    sync.cluster = restored_cluster
+    sync.start_connector()
+    sync.verify_state()
