@@ -25,5 +25,8 @@ into the log beside the lost versions. A snapshot below the floor is released, a
 **Cost.** One or two reads after a restore or a recovery. A client that outlives a restore gets `history_truncated`, even if its floor was kept, when the origin
 is unknown: after two restores in a row, or with a backup of release 0.2.0. Release 0.2.0 ignores both new fields, so they need no protocol version.
 
+**A mistake in the fix.** The origin made `LogBounds` larger. A status reply between nodes copied that struct's bytes, so a node crashed beside release 0.2.0.
+Another developer (a model) found and corrected that before any release. The fix's own tests had used no mixed cluster.
+
 **Checked too.** The C++ client's [retry timeout](bug-small-nodes-and-default-requests.md#an-import-timed-out-just-after-it-had-progressed) once ran on although an earlier, pipelined write was acknowledged.
 Python cannot have that bug: a session has one request in flight, and each request starts its own timeout.
