@@ -14,6 +14,9 @@ namespace {
 using ErrorCode = boost::json::error_code;
 using Text = boost::json::string_view;
 
+// Far above any valid field. It bounds the copies of a text, which no request reserves memory for.
+constexpr size_t kMaxTextBytes = 64 << 10;
+
 // The fields of one JSON object.
 class FieldSet {
  public:
@@ -142,11 +145,18 @@ class TableHandler {
     return depth_ == kRow || (depth_ == kTopLevel && !IsAtArrayField());
   }
 
+  void CheckTextSize(std::string_view next_part) const {
+    if (parts_.size() + next_part.size() <= kMaxTextBytes) return;
+    throw InputError(fmt::format("the JSON key, string or number {} is longer than {} bytes",
+                                 QuoteValue(parts_.empty() ? next_part : parts_), kMaxTextBytes));
+  }
   bool AppendPart(std::string_view text) {
+    CheckTextSize(text);
     parts_ += text;
     return true;
   }
   std::string_view JoinParts(std::string_view last_part) {
+    CheckTextSize(last_part);
     return parts_.empty() ? last_part : parts_.append(last_part);
   }
 

@@ -14,6 +14,8 @@ namespace {
 // Canonical decomposition at most triples the size of UTF-8.
 constexpr size_t kMaxDecomposedNameBytes = 3 * kMaxSiteNameBytes;
 
+constexpr size_t kMinDeduplicatedIdCount = 1 << 16;
+
 // Spreadsheets also group thousands with apostrophes and no-break spaces.
 bool ResemblesNumber(std::string_view text) {
   constexpr std::string_view kNumberBytes = "0123456789.,+-eE '\u2019\u00a0\u202f";
@@ -82,6 +84,13 @@ SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameCol
 
 std::optional<bool> SiteResolver::LookUpName(std::string_view name) {
   if (stored_names) return stored_names->FindName(HashSiteName(name)) == name;
+  // A name that is not in NFC is looked up in each of its rows, so an id can repeat millions of
+  // times. The spare capacity amortizes the sort.
+  if (name_ids.size() == name_ids.capacity() && name_ids.size() >= kMinDeduplicatedIdCount) {
+    std::ranges::sort(name_ids);
+    name_ids.erase(std::ranges::unique(name_ids).begin(), name_ids.end());
+    name_ids.reserve(2 * name_ids.size());
+  }
   name_ids.push_back(HashSiteName(name));
   return std::nullopt;
 }

@@ -1,5 +1,8 @@
 #include "http/analysis_handlers.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "format/fields.h"
 #include "format/json_analysis.h"
 #include "format/json_responses.h"
@@ -136,9 +139,16 @@ HandlerResult HandleWhatIf(Connection& connection, Request& request) {
   // The router inserts only the stored names.
   const auto format_body = [&](const AnalysisResult& result) {
     if (!inserts_names) return FormatWhatIf(result.what_if);
+    const std::string json = FormatWhatIf(result.what_if);
+    std::vector<SiteId> ids = FindNamedSites(json);
+    std::ranges::sort(ids);
+    // The reservation now covers only the result, and not a table of all names.
     SiteNameTable names;
-    names.AddLines(scenario->site_names);
-    return InsertSiteNames(FormatWhatIf(result.what_if), names);
+    for (const auto line : std::views::split(scenario->site_names, '\n')) {
+      const std::string_view name(line.begin(), line.end());
+      if (!name.empty() && std::ranges::binary_search(ids, HashSiteName(name))) names.AddName(name);
+    }
+    return InsertSiteNames(json, names);
   };
   HandlerResult answer =
       AnswerAnalysis(connection, request,

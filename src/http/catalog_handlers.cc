@@ -59,6 +59,13 @@ HandlerResult HandleGetSites(Connection& connection, Request& request) {
 HandlerResult HandleAddSites(Connection& connection, Request& request) {
   const bool is_bulk = request.body.size() >= kMinBulkBodyBytes;
   const bool is_dry_run = request.target.GetFlag("dry_run");
+  if (is_bulk) {
+    const auto byte_count = co_await connection.RunWork<size_t>(is_bulk, [&] {
+      return EstimateSiteNameMemory(std::ranges::count(request.body, '{'), request.body.size());
+    });
+    if (const auto error = connection.ReserveWorkingMemory(*byte_count))
+      co_return MakeErrorResponse(*error);
+  }
   const auto names =
       co_await ParseWithSiteNames<SitesRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
         return ParseSitesRequest(request.body, is_dry_run,

@@ -33,6 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The same for memory that no slow client can make it keep. It does not count as buffered bytes.
   std::optional<Error> ReserveWorkingMemory(size_t byte_count);
   uint64_t GetReservedMemoryBytes() const { return memory_reservation_->byte_count(); }
+  // The part of that reservation which is for the request body.
+  uint64_t body_bytes() const { return body_bytes_; }
   // Adds `allowance` to the time for all Api calls of the request.
   void ExtendCallTimeout(Duration allowance) { call_allowance_ = allowance; }
   // A handler calls this before the work for a streamed response.

@@ -5,6 +5,34 @@
 #include "format/unicode_text.h"
 
 namespace spantree {
+namespace {
+
+// A name's entries in the hash tables of its collector and of the stored names, its look-alike key,
+// and its id in the lookup requests.
+constexpr size_t kWorkingBytesPerName = 128;
+// The collector's table, the reply to the lookup, and the table of the stored names.
+constexpr size_t kNameCopyCount = 3;
+// Less than a connection's own buffers, which have no reservation either.
+constexpr size_t kMaxUnreservedLookupBytes = 4 << 10;
+
+}  // namespace
+
+size_t EstimateSiteNameMemory(size_t name_count, size_t text_bytes) {
+  // A SiteNameTable refuses more.
+  name_count = std::min(name_count, kMaxSiteNameCount);
+  const size_t name_bytes =
+      std::min({text_bytes, name_count * (kMaxSiteNameBytes + 1), kMaxSiteNameTableBytes});
+  return name_count * kWorkingBytesPerName + name_bytes * kNameCopyCount;
+}
+
+std::optional<Error> ReserveLookupMemory(Connection& connection, const SiteResolver& resolver) {
+  const size_t name_count = std::max(resolver.name_ids.size(), resolver.keyed_names.size());
+  const size_t byte_count = EstimateSiteNameMemory(name_count, connection.body_bytes());
+  const bool is_reserved =
+      connection.body_bytes() + byte_count <= connection.GetReservedMemoryBytes();
+  if (is_reserved || byte_count <= kMaxUnreservedLookupBytes) return std::nullopt;
+  return connection.ReserveWorkingMemory(byte_count);
+}
 
 Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vector<SiteId> ids) {
   SiteNameTable names;

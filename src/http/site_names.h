@@ -27,17 +27,25 @@ Awaitable<Result<StoredVariants>> FetchStoredVariants(Connection& connection,
                                                       std::vector<SiteResolver::KeyedName> names);
 wire::LookAlikeKeys ComputeLookAlikeKeys(const SiteNameTable& names);
 
+// The peak memory for parsing, checking and looking up at most `name_count` names, which are part
+// of a text of `text_bytes`.
+size_t EstimateSiteNameMemory(size_t name_count, size_t text_bytes);
+// Ensures that the request has reserved the memory for the lookups of `resolver`.
+std::optional<Error> ReserveLookupMemory(Connection& connection, const SiteResolver& resolver);
+
 // For the new names of a request, within ParseWithSiteNames.
 SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver);
 
 // Like Connection::RunWork for parse(resolver), with the second pass that names need. A value with
-// `look_alike_keys` gets their compared_byte_count.
+// `look_alike_keys` gets their compared_byte_count. If `parse` collects the new names of a large
+// body, the caller first reserves EstimateSiteNameMemory.
 template <class Value, class Parse>
 Awaitable<Result<Value>> ParseWithSiteNames(Connection& connection, bool is_bulk, Parse parse) {
   SiteResolver resolver;
   const auto run_pass = [&] { return parse(resolver); };
   auto value = co_await connection.RunWork<Value>(is_bulk, run_pass);
   if (!value || (resolver.name_ids.empty() && resolver.keyed_names.empty())) co_return value;
+  if (const auto error = ReserveLookupMemory(connection, resolver)) co_return *error;
   auto stored = co_await FetchStoredVariants(connection, std::move(resolver.keyed_names));
   if (!stored) co_return stored.error();
   if (!resolver.name_ids.empty() || !stored->variants.empty()) {

@@ -4,6 +4,7 @@
 #include "format/json_requests.h"
 #include "format/json_responses.h"
 #include "format/json_sources.h"
+#include "format/text_decoder.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
 #include "rpc/timeouts.h"
@@ -13,6 +14,9 @@ namespace {
 
 // The parsed updates, and their encoded and packed forms.
 constexpr size_t kWorkingBytesPerUpdate = 160;
+constexpr size_t kDecodedBlockBytes = 64 << 10;
+// White space and a byte order mark.
+constexpr std::string_view kIgnoredLeadingBytes = " \t\r\n\xef\xbb\xbf";
 
 // Without the parameter `names`, a site that may be a name is refused.
 CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector& names) {
@@ -56,11 +60,17 @@ void CheckCsvParametersAreUnused(const RequestTarget& target, std::string_view b
 }
 
 // `curl -d` labels every body as a form, so any body but text/csv may be JSON or CSV.
+bool IsJsonBody(const Request& request, std::string_view body) {
+  const size_t start = body.find_first_not_of(kIgnoredLeadingBytes);
+  return request.encoding != UpdateEncoding::kCsv && start != body.npos &&
+         (body[start] == '{' || body[start] == '[');
+}
+
 UpdatesRequest ParseTextBody(const Request& request, std::string_view body,
                              SiteNameCollector& names) {
-  const size_t start = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
-  if (start == body.npos) throw InputError("the body is empty; expected JSON or CSV");
-  if (request.encoding != UpdateEncoding::kCsv && (body[start] == '{' || body[start] == '[')) {
+  if (body.find_first_not_of(kIgnoredLeadingBytes) == body.npos)
+    throw InputError("the body is empty; expected JSON or CSV");
+  if (IsJsonBody(request, body)) {
     CheckCsvParametersAreUnused(request.target, "JSON");
     return ParseUpdatesRequest(body, request.target.GetFlag("names") ? &names : nullptr);
   }
@@ -121,15 +131,58 @@ std::string_view ParseAppendedNames(const Request& request, bool checks_names,
   return body.substr(0, offset);
 }
 
-// Much faster than parsing. It can be too high for a body with blank lines or unusual names.
-size_t EstimateUpdateCount(const Request& request) {
+// A line ends with LF, CRLF or CR, and one text can mix them. Stops at kMaxUpdatesPerRequest.
+size_t CountLineEnds(std::string_view text) {
+  size_t count = 0;
+  for (const char line_end : {'\n', '\r'}) {
+    for (size_t index = text.find(line_end); index != text.npos && count < kMaxUpdatesPerRequest;
+         index = text.find(line_end, index + 1)) {
+      if (!text.substr(index).starts_with("\r\n")) ++count;
+    }
+  }
+  return count;
+}
+
+// Much faster than parsing. It can be too high for a body with blank lines or unusual names. For an
+// invalid body it covers the updates before the error, which the parser reports.
+size_t EstimateUpdateCount(const Request& request, std::string_view body) {
+  size_t count = 0;
+  try {
+    if (request.encoding == UpdateEncoding::kBinary) return ValidateEncodedUpdates(body);
+    // A JSON object can span several lines.
+    if (IsJsonBody(request, body)) return std::ranges::count(body, '{');
+    const std::string_view encoding = request.target.FindParameter("encoding").value_or("");
+    if (encoding.empty()) return CountLineEnds(body);
+    // In UTF-7, a line end need not contain the byte of LF or CR.
+    std::string block(kDecodedBlockBytes, '\0');
+    for (TextDecoder decoder(encoding, body, nullptr); !decoder.is_at_end();)
+      count += CountLineEnds(std::string_view(block).substr(0, decoder.ReadText(block)));
+    return count;
+  } catch (const InputError&) {
+    return count;
+  }
+}
+
+struct BodyEstimate {
+  size_t update_count = 0;
+  size_t working_bytes = 0;
+};
+
+BodyEstimate EstimateBody(const Request& request) {
   std::string_view body = request.body;
-  body.remove_suffix(std::min(GetAppendedByteCount(request), body.size()));
-  if (request.encoding == UpdateEncoding::kBinary) return ValidateEncodedUpdates(body);
-  // A JSON object can span several lines.
-  const size_t start = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
-  if (start != body.npos && body[start] == '{') return std::ranges::count(body, '{');
-  return std::max(std::ranges::count(body, '\n'), std::ranges::count(body, '\r'));
+  const std::string_view appended_names =
+      body.substr(body.size() - std::min(GetAppendedByteCount(request), body.size()));
+  body.remove_suffix(appended_names.size());
+  // The parser stops at the limit.
+  const size_t update_count = std::min(EstimateUpdateCount(request, body), kMaxUpdatesPerRequest);
+  size_t name_count = std::ranges::count(appended_names, '\n');
+  size_t name_bytes = appended_names.size();
+  if (request.encoding != UpdateEncoding::kBinary && request.target.GetFlag("names")) {
+    name_count += 2 * update_count;
+    name_bytes += body.size();
+  }
+  return {update_count,
+          update_count * kWorkingBytesPerUpdate + EstimateSiteNameMemory(name_count, name_bytes)};
 }
 
 // Leaves `encoded_updates` empty for a binary body, which the caller moves there.
@@ -200,13 +253,12 @@ Awaitable<Result<WriteRequest>> ParseUpdatesBody(Connection& connection, Request
   const bool is_bulk = request.body.size() >= (is_binary ? 4 << 20 : kMinBulkBodyBytes) ||
                        name_byte_count >= kMinBulkBodyBytes;
   if (request.body.size() >= kMinBulkBodyBytes) {
-    const auto count =
-        co_await connection.RunWork<size_t>(is_bulk, [&] { return EstimateUpdateCount(request); });
-    // The parser reports the error of an invalid body, and stops at the limit.
-    const size_t max_count = count ? std::min(*count, kMaxUpdatesPerRequest) : 0;
-    if (const auto error = connection.ReserveWorkingMemory(max_count * kWorkingBytesPerUpdate))
+    const auto estimate =
+        co_await connection.RunWork<BodyEstimate>(is_bulk, [&] { return EstimateBody(request); });
+    if (!estimate) co_return estimate.error();
+    if (const auto error = connection.ReserveWorkingMemory(estimate->working_bytes))
       co_return *error;
-    connection.ExtendCallTimeout(Timeouts::GetLargeRequestAllowance(max_count));
+    connection.ExtendCallTimeout(Timeouts::GetLargeRequestAllowance(estimate->update_count));
   }
   auto write =
       co_await ParseWithSiteNames<WriteRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
