@@ -25,6 +25,8 @@ constexpr size_t kBodyReadBytes = 64 << 10;
 constexpr size_t kMinRefusableResponseBytes = 64 << 10;
 // Connections above the limit that get an error response. Further ones are closed at once.
 constexpr size_t kMaxExcessConnections = 64;
+// A TLS handshake holds about 70 KiB, so anonymous connections take at most 7% of the memory limit.
+constexpr uint64_t kLimitBytesPerAnonymousTlsConnection = 1 << 20;
 constexpr auto kLingerTimeout = std::chrono::seconds(2);
 constexpr auto kApiCallTimeout = std::chrono::minutes(1);
 
@@ -75,8 +77,37 @@ Connection::Connection(ServerContext& context, EventLoop& event_loop, tcp::socke
       read_buffer_(kBodyReadBytes),
       deadline_timer_(event_loop.io_context()) {}
 
+Connection::~Connection() { EndAnonymity(); }
+
+std::optional<AnonymousConnections::Entry> Connection::TakeConnectionToEvict() {
+  AnonymousConnections& candidates = context_.anonymous_connections;
+  if (context_.options.tls &&
+      candidates.GetConnectionCount() >=
+          context_.options.memory_account->limit_bytes() / kLimitBytesPerAnonymousTlsConnection) {
+    return candidates.TakeOldestConnection(nullptr);
+  }
+  if (connection_reservation_.TryResize(1)) return std::nullopt;
+  const bool is_node_full = context_.counters.connection_count >= context_.options.max_connections;
+  return candidates.TakeOldestConnection(is_node_full ? nullptr : client_gauges_.get());
+}
+
+void Connection::CloseIfAnonymous() {
+  if (anonymous_id_ == 0) return;
+  CloseSocket();
+  connection_reservation_.TryResize(0);
+}
+
+void Connection::EndAnonymity() {
+  if (anonymous_id_ == 0) return;
+  context_.anonymous_connections.RemoveConnection(client_gauges_.get(),
+                                                  std::exchange(anonymous_id_, 0));
+}
+
 void Connection::Start() {
-  if (!connection_reservation_.TryResize(1)) {
+  if (connection_reservation_.TryResize(1)) {
+    anonymous_id_ = context_.anonymous_connections.AddConnection(client_gauges_.get(),
+                                                                 {weak_from_this(), &event_loop_});
+  } else {
     if (context_.counters.excess_connection_count >= kMaxExcessConnections) return;
     excess_connection_.emplace(context_.counters.excess_connection_count);
   }
@@ -130,7 +161,9 @@ void Connection::StartReservations(RequestClass request_class) {
                                                                    ? MemoryUse::kWrite
                                                                    : MemoryUse::kRead);
   body_bytes_ = 0;
-  is_excess_reader_ = !reader_reservation_.TryResize(request_class == RequestClass::kWrite ? 0 : 1);
+  // An anonymous connection cannot keep a writer out, and must not take the share of a reader.
+  const bool is_reader = request_class != RequestClass::kWrite && anonymous_id_ == 0;
+  is_excess_reader_ = !reader_reservation_.TryResize(is_reader ? 1 : 0);
   keep_alive_ = keep_alive_ && !is_excess_reader_;
 }
 
@@ -256,6 +289,8 @@ Awaitable<bool> Connection::ServeRequest() {
     if (read_error) co_return false;
     read_buffer_.commit(byte_count);
   }
+  // CloseIfAnonymous may have run after the header was read.
+  if (!stream_.socket().is_open()) co_return false;
   if (error) co_return co_await RejectRequest(DescribeReadError(error));
 
   // Counted before AdmitRequest reads is_draining, so that Drain cannot miss this request.
@@ -335,6 +370,7 @@ Result<RequestTarget> Connection::AdmitRequest(Parser& parser) try {
     return DescribeReadError(http::error::body_limit);
   parser.body_limit(max_body_bytes_);
   if (const auto error = CheckAccess(options, access, access_headers)) return *error;
+  if (access != Access::kPublic) EndAnonymity();
   if (const auto error = CheckGeneration(options, header["Spantree-Min-Generation"])) return *error;
   authorization_ = access_headers.authorization;
   // Beast ignores other encodings, and would parse the body as the next request.

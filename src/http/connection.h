@@ -24,8 +24,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(ServerContext& context, EventLoop& event_loop, boost::asio::ip::tcp::socket socket,
              std::shared_ptr<ResourceGauges> client_gauges);
 
+  ~Connection();
+
+  // Precedes Start. If the node or the client's address is at a connection limit, returns an
+  // anonymous connection whose closing makes room. The caller closes it, and calls this again.
+  std::optional<AnonymousConnections::Entry> TakeConnectionToEvict();
   // Serves requests until the connection closes.
   void Start();
+  // For the connection's own thread. Releases its share of the connection limit at once.
+  void CloseIfAnonymous();
 
   // Declares the memory that the handler now holds besides the request body, in place of the amount
   // declared before. A response replaces it. Returns the refusal if the node cannot afford it.
@@ -108,6 +115,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns the deadline of the call.
   Clock::time_point StartApiCall();
   void PostBulkWork(Task task);
+  void EndAnonymity();
   void StartReservations(RequestClass request_class);
   size_t GetMaxBufferedBytes() const;
   std::optional<Error> ReserveBufferedBody(size_t byte_count);
@@ -150,6 +158,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation reader_reservation_{context_.counters.reader_connection_count,
                                   client_gauges_->reader_connection_count, max_reader_connections_};
   std::optional<ScopedCount> excess_connection_;
+  uint64_t anonymous_id_ = 0;  // In AnonymousConnections. 0 unless the connection is anonymous.
   SocketStream stream_;
   boost::beast::flat_buffer read_buffer_;
   std::string header_text_;

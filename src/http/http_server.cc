@@ -63,6 +63,19 @@ class HttpServer::Listener {
     return gauges;
   }
 
+  // Accepting waits for an evicted connection to close, so that a flood cannot exhaust descriptors.
+  void StartPendingConnection() {
+    const auto evicted = pending_connection_->TakeConnectionToEvict();
+    if (!evicted) {
+      std::exchange(pending_connection_, nullptr)->Start();
+      return AcceptConnection();
+    }
+    boost::asio::post(evicted->event_loop->io_context(), [this, weak = evicted->connection] {
+      if (const auto connection = weak.lock()) connection->CloseIfAnonymous();
+      boost::asio::post(accepting_loop_.io_context(), [this] { StartPendingConnection(); });
+    });
+  }
+
   void AcceptConnection() {
     if (!acceptor_.is_open()) return;
     const size_t index = accepted_count_++ % (event_loops_.size() + 1);
@@ -71,13 +84,12 @@ class HttpServer::Listener {
         event_loop.io_context(), client_endpoint_,
         [&](boost::system::error_code error, tcp::socket socket) {
           if (!error) {
-            if (std::cmp_less(socket.native_handle(), descriptor_limit_)) {
-              std::make_shared<Connection>(context_, event_loop, std::move(socket),
-                                           GetClientGauges(client_endpoint_.address()))
-                  ->Start();
-            }
-            AcceptConnection();
-            return;
+            if (!std::cmp_less(socket.native_handle(), descriptor_limit_))
+              return AcceptConnection();
+            pending_connection_ =
+                std::make_shared<Connection>(context_, event_loop, std::move(socket),
+                                             GetClientGauges(client_endpoint_.address()));
+            return StartPendingConnection();
           }
           // Without a free file descriptor, accepting again at once would spin.
           retry_timer_.expires_after(std::chrono::milliseconds(20));
@@ -94,7 +106,8 @@ class HttpServer::Listener {
   boost::asio::steady_timer retry_timer_;
   const size_t descriptor_limit_ = GetClientDescriptorLimit();
   size_t accepted_count_ = 0;
-  tcp::endpoint client_endpoint_;  // Of the pending accept.
+  tcp::endpoint client_endpoint_;                   // Of the pending accept.
+  std::shared_ptr<Connection> pending_connection_;  // Accepted, but not started.
   std::map<boost::asio::ip::address, std::weak_ptr<ResourceGauges>> client_gauges_;
 };
 

@@ -5,6 +5,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <utility>
 
+#include "http/anonymous_connections.h"
 #include "http/change_cache.h"
 #include "http/http_counters.h"
 #include "http/http_options.h"
@@ -20,6 +21,7 @@ struct ServerContext {
   std::function<void(Task)> post_to_api;
   LocalQueryFunction try_answer_locally;
   HttpCounters counters;
+  AnonymousConnections anonymous_connections;
   std::atomic<bool> is_draining = false;
   NodeVersionFloor version_floor;
   // Used on the Api's thread, whose callbacks may outlive the server.

@@ -1,6 +1,7 @@
 // Access control, the limits of docs/limits.md, and draining.
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <latch>
 #include <list>
 #include <thread>
@@ -40,6 +41,17 @@ std::list<RawConnection> StallReaders(const HttpServer& server, size_t reader_co
     readers.back().WaitUntilReadable();
   }
   return readers;
+}
+
+// Each has sent a permitted write, so it is neither anonymous nor a reader.
+std::deque<RawConnection> ConnectWriters(const HttpServer& server, size_t writer_count,
+                                         uint8_t client_number = 1) {
+  std::deque<RawConnection> writers;
+  while (writers.size() < writer_count) {
+    EXPECT_THAT(writers.emplace_back(server, client_number).Call("POST /v1/sessions"),
+                StartsWith("200"));
+  }
+  return writers;
 }
 
 class AdmissionTest : public testing::Test {
@@ -161,11 +173,11 @@ TEST_F(AdmissionTest, EnforcesByteAndConnectionLimits) {
                                         .max_body_bytes = 100,
                                         .max_buffered_bytes = 150,
                                         .max_updates_body_bytes = 100});
-  RawConnection first(*limited), second(*limited), third(*limited), fourth(*limited);
-  EXPECT_THAT(fourth.Receive(), HasSubstr("maximum of 3 connections"));
-  EXPECT_EQ(AnnounceBody(first, 100), "100 ");
-  EXPECT_THAT(AnnounceBody(second, 100), StartsWith("429"));
-  EXPECT_THAT(AnnounceBody(third, 101), StartsWith("413"));
+  std::deque<RawConnection> writers = ConnectWriters(*limited, 3);
+  EXPECT_THAT(RawConnection(*limited).Receive(), HasSubstr("maximum of 3 connections"));
+  EXPECT_EQ(AnnounceBody(writers[0], 100), "100 ");
+  EXPECT_THAT(AnnounceBody(writers[1], 100), StartsWith("429"));
+  EXPECT_THAT(AnnounceBody(writers[2], 101), StartsWith("413"));
 }
 
 TEST_F(AdmissionTest, OnlyBodiesWithUpdatesHaveTheHigherLimit) {
@@ -225,20 +237,39 @@ TEST_F(AdmissionTest, ClosesSilentConnections) {
 
 TEST_F(AdmissionTest, OneAddressLeavesAQuarterOfEachLimitToOthers) {
   const auto server = api.StartServer({.max_connections = 4, .max_buffered_bytes = 400});
-  RawConnection first(*server), second(*server), third(*server), fourth(*server);
+  std::deque<RawConnection> writers = ConnectWriters(*server, 3);
+  RawConnection fourth(*server);
   EXPECT_THAT(fourth.Receive(), AllOf(StartsWith("429"), HasSubstr("4 connections")));
-  EXPECT_EQ(AnnounceBody(first, 300), "100 ");
-  EXPECT_THAT(AnnounceBody(second, 1), HasSubstr("400 buffered bytes"));
+  EXPECT_EQ(AnnounceBody(writers[0], 300), "100 ");
+  EXPECT_THAT(AnnounceBody(writers[1], 1), HasSubstr("400 buffered bytes"));
   RawConnection other_client(*server, 2);
   EXPECT_EQ(AnnounceBody(other_client, 100), "100 ");
 }
 
 TEST_F(AdmissionTest, ClosesConnectionsFarAboveTheLimitWithoutAResponse) {
   const auto server = api.StartServer({.max_connections = 1});
-  const RawConnection admitted(*server);
+  const std::deque<RawConnection> admitted = ConnectWriters(*server, 1);
   std::list<RawConnection> refused;
   while (refused.emplace_back(*server).Receive().starts_with("429")) ASSERT_LT(refused.size(), 200);
   EXPECT_GT(refused.size(), 64);
+}
+
+TEST_F(AdmissionTest, EvictsTheOldestAnonymousConnectionOfTheAddressWithTheMost) {
+  const auto server =
+      api.StartServer({.thread_count = 3, .max_connections = 8, .header_timeout = 1h});
+  std::deque<RawConnection> writers = ConnectWriters(*server, 2, /*client_number=*/2);
+  RawConnection slow_client(*server, 3);
+  std::deque<RawConnection> silent_connections;
+  while (silent_connections.size() < 25) silent_connections.emplace_back(*server, 2);
+  // The address has room for 4 of them, and the node for one more connection.
+  for (size_t index = 0; index < 21; ++index)
+    EXPECT_EQ(silent_connections[index].Receive(), "end of stream");
+  RawConnection first_prober(*server, 4), second_prober(*server, 5);
+  EXPECT_EQ(silent_connections[21].Receive(), "end of stream");
+  for (RawConnection* connection : {&writers[0], &writers[1], &slow_client, &first_prober,
+                                    &second_prober, &silent_connections[22]}) {
+    EXPECT_THAT(connection->Call("GET /healthz"), StartsWith("200"));
+  }
 }
 
 TEST_F(AdmissionTest, ClosesAConnectionWithAnIncompleteHeader) {
