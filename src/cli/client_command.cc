@@ -2,9 +2,12 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/json.hpp>
+#include <cstring>
+#include <fstream>
+#include <sstream>
 
 #include "client/call_error.h"
-#include "format/file_streams.h"
+#include "graph/check.h"
 #include "security/tokens.h"
 
 namespace spantree {
@@ -22,9 +25,33 @@ struct CommonFlags {
   double timeout_seconds = 0;
 };
 
+// The error omits `path`, which may be the token itself.
+std::string ReadTokenFile(const std::string& path) {
+  const std::ifstream input(path, std::ios::binary);
+  if (!input) {
+    throw InputError(
+        fmt::format("cannot open the file of --token-file: {}; pass the path of a file, or set ${} "
+                    "to the token",
+                    std::strerror(errno), kTokenVariable));
+  }
+  std::ostringstream text;
+  text << input.rdbuf();
+  return text.str();
+}
+
+// The errors of ParseEndpoints quote the endpoint.
+void CheckEndpointsHaveNoCredentials(std::string_view endpoints) {
+  if (endpoints.find_first_of("@?") == endpoints.npos) return;
+  throw InputError(
+      fmt::format("--endpoints has a user, a password or a query, but expects http[s]://HOST:PORT; "
+                  "pass a token "
+                  "with --token-file or ${}",
+                  kTokenVariable));
+}
+
 // No flag takes the token itself, because every user of a machine can read a command line.
 std::string ReadToken(const std::string& token_file) {
-  if (!token_file.empty()) return ParseToken(ReadTextFile(token_file), token_file);
+  if (!token_file.empty()) return ParseToken(ReadTokenFile(token_file), token_file);
   const char* const value = std::getenv(kTokenVariable);
   return value == nullptr || *value == '\0' ? "" : ParseToken(value, kTokenVariable);
 }
@@ -64,6 +91,7 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
   command->callback([command, flags, run_command = std::move(run_command)] {
+    CheckEndpointsHaveNoCredentials(flags->endpoints);
     const ClientCredentials credentials{flags->ca_file, ReadToken(flags->token_file),
                                         flags->token_file};
     ClientOptions options{.endpoints = ParseEndpoints(flags->endpoints, credentials),

@@ -4,10 +4,13 @@
 
 #include <csignal>
 #include <exception>
+#include <iostream>
 #include <ranges>
+#include <sstream>
 
 #include "cli/commands.h"
 #include "cli/path_options.h"
+#include "cli/secret_arguments.h"
 #include "format/fields.h"
 #include "graph/check.h"
 #include "io/logging.h"
@@ -65,7 +68,27 @@ std::string DescribeUsageError(const CLI::App* command, const CLI::Error& error)
   const std::vector<std::string> actual = command->remaining();
   return fmt::format("error: expected one of the commands {}, but found {}\n",
                      fmt::join(expected | std::views::transform(&CLI::App::get_name), ", "),
-                     actual.empty() ? "none" : QuoteValue(actual.front()));
+                     actual.empty() ? "none" : QuoteValue(RedactArgument(actual.front())));
+}
+
+// Like App::parse, but no error quotes a secret from an unexpected argument. The word after an
+// unknown option may be its value, which CLI11 reports or validates as a positional argument. So
+// unknown options replace any other error, and only their names are printed.
+void ParseArguments(CLI::App& app, int argc, char** argv) try {
+  app.parse(argc, argv);
+} catch (const CLI::Success&) {
+  throw;
+} catch (const std::exception& error) {
+  std::vector<std::string> unexpected = app.remaining(/*recurse=*/true);
+  std::erase(unexpected, "--");
+  if (std::ranges::any_of(unexpected, IsOptionArgument)) {
+    std::erase_if(unexpected, std::not_fn(IsOptionArgument));
+  } else if (dynamic_cast<const CLI::ExtrasError*>(&error) == nullptr) {
+    throw;
+  }
+  std::ranges::transform(unexpected, unexpected.begin(), RedactArgument);
+  std::ranges::reverse(unexpected);  // ExtrasError prints them in reverse order.
+  throw CLI::ExtrasError(unexpected);
 }
 
 int RunCommandLine(int argc, char** argv) {
@@ -101,7 +124,14 @@ int RunCommandLine(int argc, char** argv) {
   ValidateNumericOptions(app);
   ValidatePathOptions(app);
   app.failure_message(DescribeUsageError);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    ParseArguments(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    std::ostringstream message;
+    const int exit_status = app.exit(error, std::cout, message);
+    std::cerr << RedactUrlPasswords(message.str(), {argv, argv + argc});
+    return exit_status;
+  }
   return 0;
 }
 
@@ -113,7 +143,8 @@ int main(int argc, char** argv) {
   try {
     return spantree::RunCommandLine(argc, argv);
   } catch (const std::exception& error) {
-    spantree::WriteExitMessage("error", error.what());
+    spantree::WriteExitMessage("error",
+                               spantree::RedactUrlPasswords(error.what(), {argv, argv + argc}));
     return 1;
   }
 }

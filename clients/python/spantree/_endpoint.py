@@ -34,7 +34,9 @@ class Url(NamedTuple):
 def parse_url(text: str, default_scheme: str = "http") -> Url:
     url = urlsplit(text if "://" in text else f"{default_scheme}://{text}")
     if url.scheme not in ("http", "https") or not url.hostname or url.path[1:] or url.port == 0:
-        raise ValueError(f"endpoint {text!r} is not http[s]://HOST:PORT")
+        # The text before an @ may contain a password.
+        redacted_text = f"***@{text.rpartition('@')[2]}" if "@" in text else text
+        raise ValueError(f"endpoint {redacted_text!r} is not http[s]://HOST:PORT")
     return Url(url.scheme, url.hostname, url.port or (443 if url.scheme == "https" else 80))
 
 
