@@ -52,7 +52,7 @@ void SyncParent(const path& directory, const FileDescriptor& file_system_descrip
 void CreateDirectories(const path& directory) {
   if (access(directory.c_str(), F_OK) == 0) return;
   CreateDirectories(directory.parent_path());
-  if (mkdir(directory.c_str(), 0755) < 0 && errno != EEXIST) {
+  if (mkdir(directory.c_str(), S_IRWXU) < 0 && errno != EEXIST) {
     ThrowIoError("create directory", directory, errno);
   }
   SyncParent(directory, OpenDirectory(directory));
