@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "graph/ids.h"
@@ -33,17 +35,31 @@ struct PutBudget {
   bool is_serving = true;  // False if the replica is silent or lags: no newer budget is due.
 };
 
+// The stored updates that a node's report has not allowed for.
+struct PendingUpdates {
+  uint64_t update_count = 0;
+  uint64_t put_count = 0;
+};
+
+// How large a request `node` can apply. An epoch is never smaller than a request.
+struct EpochBudget {
+  NodeId node = 0;
+  // Absent if the node has no current report, so that the budget may soon rise.
+  std::optional<Version> accounted_version;
+  // The node's PutBudget covers the epoch of up to kUpdatesPerBatch updates that are all puts.
+  bool admits_put_batches = false;
+  // Returns `update_count` if the node has the memory for it, and otherwise the most that it has.
+  std::function<uint64_t(uint64_t update_count, PendingUpdates pending)> limit_update_count;
+};
+
 // How many puts the replicas have the memory for. A stored put can never be refused, so a replica
 // that lacks its memory would fail again at each start.
 struct PutLimit {
   std::vector<PutBudget> budgets;
   bool is_complete = false;  // The forest and each slot have a budget of a serving replica.
   uint64_t fallback_put_count = UINT64_MAX;  // The puts that may await their epoch otherwise.
-  // The updates of one request with a delete or a reprice, for whose epoch `smallest_node` has the
-  // memory. An epoch is never smaller than a request.
-  uint64_t max_update_count = UINT64_MAX;
-  NodeId smallest_node = 0;
-  NodeId fallback_node = 0;  // Its memory determines fallback_put_count.
+  NodeId fallback_node = 0;                  // Its memory determines fallback_put_count.
+  std::vector<EpochBudget> epoch_budgets;
 };
 
 struct LogOptions {

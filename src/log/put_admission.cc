@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "graph/update.h"
+
 namespace spantree {
 namespace {
 
-constexpr size_t kMaxRequestCount = 1 << 18;  // 4 MiB.
+constexpr size_t kMaxRequestCount = 1 << 18;        // 4 MiB.
+constexpr uint64_t kMinUpdatesPerRequest = 10'000;  // Even the fullest node can delete links.
 
 Error MakePendingPutsError(NodeId node, uint64_t pending_count) {
   return {wire::OVERLOADED,
@@ -63,13 +66,48 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader
   return std::nullopt;
 }
 
-std::optional<Error> PutAdmission::CheckRequestSize(uint64_t update_count,
-                                                    uint64_t put_count) const {
-  if (put_count >= update_count || update_count <= limit_.max_update_count) return std::nullopt;
+std::optional<Error> PutAdmission::CheckRequestSize(uint64_t update_count, uint64_t put_count,
+                                                    const LogHeader& last, Version gap_end) const {
+  if (update_count <= kMinUpdatesPerRequest) return std::nullopt;
+  // The nodes' reserves allow for a batch behind any backlog.
+  const bool is_batch = update_count <= kUpdatesPerBatch;
+  std::optional<Error> refusal;
+  uint64_t max_count = update_count;
+  NodeId smallest_node = 0;
+  for (const EpochBudget& budget : limit_.epoch_budgets) {
+    if (is_batch && put_count >= update_count && budget.admits_put_batches) continue;
+    if (!budget.accounted_version) {
+      if (is_batch || budget.limit_update_count(update_count, {}) == update_count) continue;
+      refusal = {wire::OVERLOADED,
+                 fmt::format("node {} has not reported the free memory for {} updates at once",
+                             budget.node, update_count)};
+      continue;
+    }
+    const Version version = std::max(*budget.accounted_version, gap_end);
+    PendingUpdates pending;
+    if (!is_batch) {
+      pending = {last.version - std::min(version, last.version),
+                 CountPutsAfter(version, last.version)};
+    }
+    if (budget.limit_update_count(update_count, pending) == update_count) continue;
+    const uint64_t count =
+        std::max(budget.limit_update_count(update_count, {}), kMinUpdatesPerRequest);
+    // The report may include the memory that the epochs of the pending updates will release.
+    if (update_count <= count + pending.update_count) {
+      refusal = {wire::OVERLOADED,
+                 fmt::format("{} updates at once might not fit into the memory of node {} until it "
+                             "has applied the {} earlier ones",
+                             update_count, budget.node, pending.update_count)};
+    } else if (count < max_count) {
+      max_count = count;
+      smallest_node = budget.node;
+    }
+  }
+  if (max_count == update_count) return refusal;
   return Error{wire::MEMORY_FULL,
                fmt::format("the request has {} updates, but node {} has the memory for {} at once; "
                            "give it more memory, or send smaller requests (--batch-rows)",
-                           update_count, limit_.smallest_node, limit_.max_update_count)};
+                           update_count, smallest_node, max_count)};
 }
 
 bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const LogHeader& last, Version gap_end,

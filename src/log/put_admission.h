@@ -1,5 +1,5 @@
 // Admits only the puts that the replicas have the memory for (PutLimit), during one term of
-// leadership. Deletes and reprices add no link, so they use none of that limit.
+// leadership. Deletes and reprices add no link, so only the size of their request is limited.
 #pragma once
 
 #include <deque>
@@ -21,9 +21,9 @@ class PutAdmission {
   // Returns the refusal of a request with `put_count` puts that would follow the entry `last`.
   // `gap_end` is the result of GetGapEnd.
   std::optional<Error> CheckPuts(uint64_t put_count, const LogHeader& last, Version gap_end) const;
-  // Returns the refusal of a request whose deletes and reprices need too much memory in their
-  // epoch.
-  std::optional<Error> CheckRequestSize(uint64_t update_count, uint64_t put_count) const;
+  // The same for a request whose epoch needs too much memory.
+  std::optional<Error> CheckRequestSize(uint64_t update_count, uint64_t put_count,
+                                        const LogHeader& last, Version gap_end) const;
   // True if CheckPuts refuses that request, and the cause is the age of the replicas' reports,
   // not a backlog or a replica that moves or does not serve. If `is_waiting`, an earlier call has
   // returned true for the request, and MEMORY_FULL also counts: the first report after an epoch can

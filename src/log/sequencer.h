@@ -139,7 +139,7 @@ class Sequencer {
   // sequencer_writes.cc
   void EnqueueWrite(const Caller& caller, wire::WriteProposal write);
   // Returns true while the request should wait for the reports that follow the release.
-  bool RequestFreePages(uint64_t put_count);
+  bool RequestFreePages(uint64_t update_count, uint64_t put_count);
   bool MustAwaitReports(const QueuedWrite& queued);
   void HandleQueuedWrites();
   void RefuseQueuedWrites();

@@ -25,13 +25,6 @@ uint64_t ComputeRequestHash(const wire::WriteProposal& write) {
   return write.has_source_offset() ? ComputeChecksum(write.source_offset(), hash) : hash;
 }
 
-// The nodes reserve the memory for an epoch of one batch. Further updates need about as much as
-// puts during their epoch, so admission control counts them as puts.
-uint64_t CountAdmittedPuts(const wire::WriteProposal& write) {
-  return std::max(CountPayloadPuts(write.encoded_updates()),
-                  CountUpdatesBeyondBatch(write.update_count()));
-}
-
 // An insertion would double the capacity, which the log's cache does not account for.
 std::string JoinPayload(std::string_view prefix, std::string_view body) {
   std::string payload;
@@ -43,20 +36,26 @@ std::string JoinPayload(std::string_view prefix, std::string_view body) {
 }  // namespace
 
 void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
-  const uint64_t put_count = CountAdmittedPuts(write);
+  const uint64_t put_count = CountPayloadPuts(write.encoded_updates());
   const size_t byte_count = sizeof(QueuedWrite) + write.ByteSizeLong();
   const TimePoint deadline = rpc_.runtime().GetTime() + kReportWaitTimeout;
   queued_write_bytes_ += byte_count;
   queued_writes_.push_back({caller, std::move(write), put_count, byte_count, deadline});
 }
 
-bool Sequencer::RequestFreePages(uint64_t put_count) {
+bool Sequencer::RequestFreePages(uint64_t update_count, uint64_t put_count) {
   // A node keeps its free pages released as far as a batch needs the memory.
-  if (put_count <= kUpdatesPerBatch) return false;
+  if (update_count <= kUpdatesPerBatch) return false;
   const LogState& tail = UpdateTailState();
-  const std::optional<Error> refusal = put_admission_.CheckPuts(
-      put_count, tail.last_header(), GetGapEnd(tail.restore().lost_versions()));
-  if (!refusal || refusal->code != wire::MEMORY_FULL) return false;
+  const LogHeader& last = tail.last_header();
+  const Version gap_end = GetGapEnd(tail.restore().lost_versions());
+  const std::optional<Error> size_refusal =
+      put_admission_.CheckRequestSize(update_count, put_count, last, gap_end);
+  const std::optional<Error> refusal =
+      size_refusal ? size_refusal : put_admission_.CheckPuts(put_count, last, gap_end);
+  // Without a backlog, only the age of the reports can delay a large request.
+  const bool awaits_reports = size_refusal && last.version - last.epoch_version < kUpdatesPerBatch;
+  if (!refusal || (refusal->code != wire::MEMORY_FULL && !awaits_reports)) return false;
   const TimePoint now = rpc_.runtime().GetTime();
   if (!NeedsFreeMemory()) release_start_time_ = now;
   release_end_time_ = now + kReleaseDuration;
@@ -65,7 +64,7 @@ bool Sequencer::RequestFreePages(uint64_t put_count) {
 
 bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
   if (put_refusal_ || outage_refusal_) return false;
-  if (RequestFreePages(queued.put_count)) return true;
+  if (RequestFreePages(queued.write.update_count(), queued.put_count)) return true;
   if (has_report_wait_expired_) return false;
   const LogState& tail = UpdateTailState();
   if (!put_admission_.AwaitsOnlyReports(queued.put_count, tail.last_header(),
@@ -201,19 +200,13 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};
   }
-  if (auto error = put_admission_.CheckRequestSize(write.update_count(), put_count)) return error;
+  if (auto error = put_admission_.CheckRequestSize(write.update_count(), put_count, last, gap_end))
+    return error;
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;
-  std::optional<Error> refusal = put_refusal_ && put_count > 0
-                                     ? put_refusal_
-                                     : put_admission_.CheckPuts(put_count, last, gap_end);
-  if (refusal && write.update_count() > kUpdatesPerBatch) {
-    refusal->message +=
-        fmt::format("; of this request's {} updates, all after the first {} count as puts",
-                    write.update_count(), kUpdatesPerBatch);
-  }
-  return refusal;
+  if (put_refusal_ && put_count > 0) return put_refusal_;
+  return put_admission_.CheckPuts(put_count, last, gap_end);
 }
 
 void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
@@ -295,7 +288,7 @@ void Sequencer::ResumeEarlyWrites(SessionId session) {
     const uint64_t next_sequence = tail_.sessions().at(session).last_sequence + 1;
     if (next == early_writes_.end() || next->first > std::pair(session, next_sequence)) return;
     EarlyWrite early_write = TakeEarlyWrite(next);
-    const uint64_t put_count = CountAdmittedPuts(early_write.write);
+    const uint64_t put_count = CountPayloadPuts(early_write.write.encoded_updates());
     HandleWrite(early_write.caller, std::move(early_write.write), put_count);
   }
 }

@@ -216,10 +216,14 @@ class IndexSearch {
   }
 
   // `input` must have all undecided links up to its heaviest one.
-  void SelectByScan(const ScanInput& input) {
-    const CutSearchResult scanned = RunKruskalScan(input, groups_);
-    std::ranges::copy(scanned.certificate, std::back_inserter(result_.certificate));
+  void SelectByScan(ScanInput& input) {
+    // They can be nearly all of the selected links.
+    input.omitted_links = fragments_.dearer_links;
+    CutSearchResult scanned = RunKruskalScan(input, groups_);
     result_.examined_count += scanned.examined_count;
+    if (result_.certificate.empty()) return result_.certificate.swap(scanned.certificate);
+    result_.certificate.insert(result_.certificate.end(), scanned.certificate.begin(),
+                               scanned.certificate.end());
   }
 
   std::span<const Tier> tiers_;

@@ -40,7 +40,9 @@ class KruskalScan {
     for (const ScannedLinks& segment : input.segments) ranges_.DivideArray(segment.links, GetKey);
     for (const auto links : input.extra_links) ranges_.DivideArray(links, GetCrossingKey);
     tasks_ = std::vector<Task>(ranges_.GetRangeCount());
-    result_.certificate.reserve(std::min(groups.set_count(), CountLinks(input.segments)));
+    size_t link_count = CountLinks(input.segments);
+    for (const auto links : input.extra_links) link_count += links.size();
+    result_.certificate.reserve(std::min(groups.set_count(), link_count));
   }
 
   CutSearchResult FindCertificate() && {

@@ -56,14 +56,35 @@ TEST_F(PutAdmissionTest, EachRefusalNamesTheLimitingNode) {
   EXPECT_THAT(get_message(61), testing::HasSubstr("node 5 until"));
 }
 
-TEST_F(PutAdmissionTest, RequestWithADeleteOrARepriceMustFitIntoOneEpoch) {
-  limit.max_update_count = 100;
-  limit.smallest_node = 7;
-  EXPECT_FALSE(admission.CheckRequestSize(100, 0));
-  EXPECT_FALSE(admission.CheckRequestSize(101, 101));
-  const Error error = admission.CheckRequestSize(101, 100).value_or(Error{});
-  EXPECT_EQ(error.code, wire::MEMORY_FULL);
-  EXPECT_THAT(error.message, testing::HasSubstr("node 7 has the memory for 100 at once"));
+TEST_F(PutAdmissionTest, RequestMustFitIntoOneEpochOfEachNode) {
+  const auto add_budget = [&](NodeId node, uint64_t max_count) {
+    limit.epoch_budgets.push_back({node, Version(0), /*admits_put_batches=*/true,
+                                   [=](uint64_t count, PendingUpdates pending) {
+                                     return std::min(
+                                         count, max_count - std::min(max_count, pending.put_count));
+                                   }});
+  };
+  const auto check_size = [&](uint64_t update_count, uint64_t put_count) {
+    return admission.CheckRequestSize(update_count, put_count, last, {}).value_or(Error{});
+  };
+  const wire::ErrorCode no_error = Error{}.code;
+  add_budget(/*node=*/3, 300'000);
+  add_budget(/*node=*/7, 200'000);
+  EXPECT_EQ(check_size(200'000, 0).code, no_error);
+  EXPECT_EQ(check_size(200'001, 0).code, wire::MEMORY_FULL);
+  // A put can move a tree link.
+  EXPECT_THAT(check_size(400'000, 400'000).message,
+              testing::HasSubstr("node 7 has the memory for 200000 at once"));
+
+  AppendRequest(150'000, 150'000);
+  EXPECT_EQ(check_size(100'000, 0).code, no_error);
+  EXPECT_EQ(check_size(100'001, 0).code, wire::OVERLOADED);
+
+  add_budget(/*node=*/9, 50'000);
+  EXPECT_EQ(check_size(50'001, 50'001).code, no_error);
+  EXPECT_EQ(check_size(50'001, 50'000).code, wire::MEMORY_FULL);
+  limit.epoch_budgets.back().accounted_version.reset();
+  EXPECT_EQ(check_size(100'000, 0).code, no_error);
 }
 
 TEST_F(PutAdmissionTest, EachBudgetCountsThePutsAfterItsOwnVersion) {

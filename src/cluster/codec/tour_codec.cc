@@ -230,6 +230,10 @@ std::string EncodeFragments(const Fragments& fragments) {
   return std::move(writer).TakeBytes();
 }
 
+uint64_t DecodeCutCount(std::string_view encoded_fragments) {
+  return ColumnReader(encoded_fragments).ReadValue() - 1;
+}
+
 Fragments DecodeFragments(std::string_view encoded) {
   ColumnReader reader(encoded);
   Fragments fragments;

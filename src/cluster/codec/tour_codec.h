@@ -21,6 +21,8 @@ Splice DecodeSplice(std::string_view encoded);
 // of at most 64 keys, none lighter than its own, and without sites.
 std::string EncodeFragments(const Fragments& fragments);
 Fragments DecodeFragments(std::string_view encoded);
+// Reads only the start of `encoded_fragments`.
+uint64_t DecodeCutCount(std::string_view encoded_fragments);
 
 // The sites that need labels: site_a and site_b of each put, in order.
 inline void AppendPutSites(const Update& update, std::vector<SiteId>& sites) {

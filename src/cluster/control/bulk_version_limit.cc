@@ -1,5 +1,6 @@
 #include "cluster/control/bulk_version_limit.h"
 
+#include "cluster/control/epoch_budgets.h"
 #include "cluster/topology/sizing.h"
 
 namespace spantree {
@@ -11,10 +12,6 @@ constexpr double kMarginFraction = 0.1;
 // stalled one delays puts no longer.
 constexpr Duration kProgressTimeout = std::chrono::seconds(10);
 constexpr uint64_t kPutsPerRestoreRequest = 30'000;  // The client's kRowsPerBulkRequest.
-// What a node with all roles needs for a delete or a reprice, and further if that hits a tree link.
-constexpr double kBytesPerUpdate = 500;
-constexpr double kBytesPerTreeHit = 1000;
-constexpr double kMinUpdatesPerRequest = 10'000;  // Even the fullest node can delete links.
 // A node of up to this size needs all of its reserves to load a bulk run.
 constexpr double kMaxNodeBytesWithoutRestoreMargin = 128 << 20;
 // One of up to this size needs its reserve for an epoch for that.
@@ -43,19 +40,6 @@ std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
         }
       });
   return bytes_per_put;
-}
-
-// The updates of one request for which a forest node has the memory. It is UINT64_MAX from a batch
-// on, since CheckPuts admits the further ones. `site_count` bounds the tree links that they hit.
-uint64_t ComputeMaxUpdateCount(const wire::NodeInfo& node, uint64_t required_bytes,
-                               uint64_t site_count) {
-  // A report from during an epoch includes that epoch's memory, so the reserve always counts.
-  const double byte_count = node.memory_bytes() - std::min(node.memory_bytes(), required_bytes) +
-                            GetEpochReserveBytes(ServiceKind::kForest, node.memory_bytes());
-  const double update_count =
-      std::max({kMinUpdatesPerRequest, byte_count / (kBytesPerUpdate + kBytesPerTreeHit),
-                (byte_count - kBytesPerTreeHit * site_count) / kBytesPerUpdate});
-  return update_count >= kUpdatesPerBatch ? UINT64_MAX : static_cast<uint64_t>(update_count);
 }
 
 // The budgets of the other forest nodes say nothing about these.
@@ -172,16 +156,7 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
   };
   PutLimit limit = ComputeFallbackPutLimit(placement);
   limit.is_complete = VisitAccountedReplicas(reports, add_budget);
-  for (const NodeId node : placement.forest().nodes()) {
-    const Address address{node, ServiceKind::kForest};
-    if (!reports.IsServing(address, Slot())) continue;
-    const uint64_t update_count = ComputeMaxUpdateCount(
-        *FindNode(placement, node), reports.services().at(address).report.required_memory_bytes(),
-        reports.FindReport(address, Slot())->memory_bytes() / kMemoryBytesPerSite);
-    if (update_count >= limit.max_update_count) continue;
-    limit.max_update_count = update_count;
-    limit.smallest_node = node;
-  }
+  limit.epoch_budgets = ListEpochBudgets(reports);
   std::ranges::sort(budgets, {}, [](const PutBudget& budget) {
     return std::pair(budget.accounted_version, budget.put_count);
   });
@@ -233,7 +208,7 @@ void AddRestoreBudgets(const ReportTable& reports, const LeavingNodeCheck& is_le
 }
 
 PutLimit ComputeFallbackPutLimit(const wire::Placement& placement) {
-  PutLimit limit;
+  PutLimit limit{.epoch_budgets = ListFallbackEpochBudgets(placement)};
   for (const auto& [node, bytes_per_put] :
        ComputeBytesPerPut(placement, /*extra_forest_bytes=*/0)) {
     const double byte_count = kMarginFraction * FindNode(placement, node)->memory_bytes();

@@ -193,7 +193,7 @@ void Cell::HandleSlotResult(NodeId shard, wire::SlotResult result) {
   CriticalPath path = cut_path_;
   path.EndStage(PathStage::kPollWait, dispatcher_.FindDispatchTime(shard).value_or(context_.now));
   path.EndRemoteStages(result.path(), PathStage::kShardTransit, context_.now);
-  state_.forwarder->AddSlotResult(std::move(result), path);
+  state_.forwarder->AddSlotResult(shard, std::move(result), path);
   dispatcher_.HandleResult();
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/epoch/coordinator.h"
 
 #include "cluster/member/metrics.h"
+#include "forest/certificate_limit.h"
 #include "graph/link_codec.h"
 
 namespace spantree {
@@ -47,7 +48,8 @@ Version Coordinator::ChooseVersion(const ForestView& base) const {
   if (const std::optional<Version> version = cell_.FindRequestedVersion()) return *version;
   const uint64_t update_count = std::min(limit_.GetUpdateLimit(base.GetSummary().site_count),
                                          context_.topology.max_epoch_update_count);
-  return context_.forest.history.FindBoundary(base.GetVersion(), update_count);
+  return context_.forest.history.FindBoundary(base.GetVersion(), update_count,
+                                              context_.topology.max_combined_update_count);
 }
 
 void Coordinator::StartRound(wire::AttemptId id) {
@@ -133,7 +135,10 @@ void Coordinator::MergeResults(std::shared_ptr<const Attempt> attempt) {
       is_complete ? context_.CountUpdates(round_->id) : cut_count,
       [attempt = std::move(attempt), is_complete, candidates = round_->candidates,
        results = std::exchange(round_->unmerged_results, {})]() -> std::optional<std::string> {
-        for (const wire::CellResult& result : results) AppendCandidates(result, *candidates);
+        for (const wire::CellResult& result : results) {
+          AppendCandidates(result, *candidates);
+          LimitCertificateLinks(candidates->crossing, attempt->cuts.fragments);
+        }
         if (is_complete) return PlanDelta(*attempt->base, attempt->cuts, std::move(*candidates));
         if (candidates->crossing.size() > attempt->cuts.links.size()) {
           KeepSpanningForest(candidates->crossing, attempt->cuts.fragments);

@@ -57,7 +57,8 @@ struct EpochTopology {
   std::vector<NodeId> cells;
   std::vector<NodeId> serving_nodes;  // The forest replicas that the controller hears from.
   std::vector<Slot> slots;
-  uint64_t max_epoch_update_count = UINT64_MAX;  // For which the nodes reserve memory.
+  uint64_t max_epoch_update_count = UINT64_MAX;     // For which the nodes reserve memory.
+  uint64_t max_combined_update_count = UINT64_MAX;  // Of an epoch with several requests.
 };
 
 // After this long without updates, cells spend messages to shorten the next epoch.

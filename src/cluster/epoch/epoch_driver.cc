@@ -1,6 +1,7 @@
 #include "cluster/epoch/epoch_driver.h"
 
 #include "cluster/member/stage_timer.h"
+#include "cluster/topology/epoch_memory.h"
 #include "cluster/topology/sizing.h"
 #include "rpc/broadcast.h"
 
@@ -28,11 +29,12 @@ EpochDriver::EpochDriver(ServiceContext& service, ForestReplica& replica)
 
 void EpochDriver::UpdateTopology() {
   const CellLayout& layout = service_.layout();
-  EpochTopology& topology =
-      context_.topology = {.revision = service_.placement().revision(),
-                           .takeover_order = layout.takeover_order(),
-                           .slots = service_.slots(),
-                           .max_epoch_update_count = GetMaxEpochUpdateCount(service_.placement())};
+  EpochTopology& topology = context_.topology = {
+      .revision = service_.placement().revision(),
+      .takeover_order = layout.takeover_order(),
+      .slots = service_.slots(),
+      .max_epoch_update_count = GetMaxEpochUpdateCount(service_.placement()),
+      .max_combined_update_count = FindMaxCombinedUpdateCount(service_.placement())};
   for (const NodeId node : topology.takeover_order) {
     if (layout.IsCell(node)) topology.cells.push_back(node);
     if (service_.IsForestServing(node)) topology.serving_nodes.push_back(node);

@@ -171,9 +171,15 @@ uint64_t EpochHistory::CountUpdates(Version from_version, Version version) const
   return update_count;
 }
 
-Version EpochHistory::FindBoundary(Version from_version, uint64_t update_count) const {
-  const auto record = FindRecordAfter(from_version + (update_count - 1));
-  return record == updates_.end() ? last_version_ : (*record)->version;
+Version EpochHistory::FindBoundary(Version from_version, uint64_t update_count,
+                                   uint64_t max_combined_count) const {
+  const auto found =
+      FindRecordAfter(from_version + (std::min(update_count, max_combined_count) - 1));
+  if (found == updates_.end()) return last_version_;
+  const UpdateRecord& record = **found;
+  const bool is_excess = CountUpdates(from_version, record.from_version) > 0 &&
+                         CountUpdates(from_version, record.version) > max_combined_count;
+  return is_excess ? record.from_version : record.version;
 }
 
 bool EpochHistory::CanTranslate(Epoch epoch, uint64_t tour_hash) const {

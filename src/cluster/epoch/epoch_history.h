@@ -60,8 +60,9 @@ class EpochHistory {
     return CountUpdates(Version(id.base_version()), Version(id.version()));
   }
   // The first request boundary at least `update_count` versions after `from_version`, or
-  // last_version().
-  Version FindBoundary(Version from_version, uint64_t update_count) const;
+  // last_version(). It is an earlier one if several requests would exceed `max_combined_count`.
+  Version FindBoundary(Version from_version, uint64_t update_count,
+                       uint64_t max_combined_count = UINT64_MAX) const;
 
   // True if the retained splices lead from a tour with `tour_hash` at `epoch` to the current one.
   bool CanTranslate(Epoch epoch, uint64_t tour_hash) const;

@@ -1,5 +1,7 @@
 #include "cluster/epoch/result_forwarder.h"
 
+#include "cluster/topology/epoch_memory.h"
+#include "forest/certificate_limit.h"
 #include "graph/link_codec.h"
 #include "graph/parallel_algorithms.h"
 
@@ -7,6 +9,7 @@ namespace spantree {
 namespace {
 
 constexpr Duration kMinForwardingDelay = std::chrono::microseconds(500);
+constexpr size_t kMinCountedBytes = 16 << 10;
 
 }  // namespace
 
@@ -21,7 +24,8 @@ bool ResultForwarder::NeedsSearch(const wire::WorkRequest::Slot& replica) const 
     return false;
   }
   return !replica.is_secondary() || hedged_slots_.contains(slot) ||
-         (replica.is_eager() && !spare_results_.contains(slot));
+         (replica.is_eager() && attempt_->cuts.fragments.count <= kMaxConcurrentSearchCutCount &&
+          !spare_results_.contains(slot));
 }
 
 void ResultForwarder::RepeatResults(NodeId coordinator, Slot slot) {
@@ -34,7 +38,8 @@ void ResultForwarder::RepeatResults(NodeId coordinator, Slot slot) {
 void ResultForwarder::HedgeSlot(Slot slot) {
   if (!hedged_slots_.insert(slot).second) return;
   if (const auto spare = spare_results_.extract(slot)) {
-    AddSlotResult(std::move(spare.mapped().first), spare.mapped().second);
+    auto& [shard, result, path] = spare.mapped();
+    AddSlotResult(shard, std::move(result), path);
   }
   due_count_ = covered_slots_.size();
 }
@@ -45,33 +50,54 @@ void ResultForwarder::RecordSearch(const wire::WorkRequest::Slot& replica) {
   relay_.AwaitResult(slot, GetReplicaRole(replica.is_secondary()));
 }
 
-void ResultForwarder::AddSlotResult(wire::SlotResult result, const CriticalPath& path) {
+void ResultForwarder::AddSlotResult(NodeId shard, wire::SlotResult result,
+                                    const CriticalPath& path) {
   const Slot slot(result.slot());
   const bool is_from_secondary = result.is_from_secondary();
   if (is_from_secondary && !hedged_slots_.contains(slot)) {
-    spare_results_.try_emplace(slot, std::move(result), path);
+    spare_results_.try_emplace(slot, shard, std::move(result), path);
     return;
   }
   if (result.part() == wire::SlotResult::CHANGED_LINKS) {
     if (relay_.coverage().ContainsSlot(slot) || classified_links_.contains(slot)) return;
-    return ClassifyResult(std::move(result),
+    return ClassifyResult(shard, std::move(result),
                           classified_links_[slot] = std::make_shared<Candidates>());
   }
   const bool is_whole = result.part() == wire::SlotResult::WHOLE;
   if (!is_whole && !classified_links_.contains(slot) && !relay_.coverage().ContainsSlot(slot))
     return;
+  // The slot stays uncovered, so the node's next poll repeats its search.
+  if (queued_bytes_[shard] > kMaxQueuedCertificateBytes + result.certificate().size()) return;
   if (!relay_.AddResult(slot, GetReplicaRole(is_from_secondary), context_.now)) return;
   path_ = path;
   covered_slots_.push_back(
       {slot, is_from_secondary,
        is_whole ? std::make_shared<Candidates>() : classified_links_.at(slot)});
-  ClassifyResult(std::move(result), covered_slots_.back().candidates);
+  ClassifyResult(shard, std::move(result), covered_slots_.back().candidates);
 }
 
-void ResultForwarder::ClassifyResult(wire::SlotResult result,
+void ResultForwarder::CertificatePool::AddSlot(std::shared_ptr<Candidates> candidates,
+                                               const Fragments& fragments) {
+  unmerged_link_count += candidates->crossing.size();
+  unmerged_slots.push_back(std::move(candidates));
+  if (links.size() + unmerged_link_count <= GetMaxUnmergedLinkCount(fragments.count)) return;
+  links.reserve(links.size() + std::exchange(unmerged_link_count, 0));
+  for (const std::shared_ptr<Candidates>& slot : std::exchange(unmerged_slots, {})) {
+    AppendCopies(std::exchange(slot->crossing, {}), links);
+  }
+  KeepSpanningForest(links, fragments);
+}
+
+void ResultForwarder::ClassifyResult(NodeId shard, wire::SlotResult result,
                                      std::shared_ptr<Candidates> candidates) {
   const uint64_t update_count = attempt_->update_count / Slot(result.slot()).count();
-  auto classify_links = [attempt = attempt_, result = std::move(result),
+  // A small certificate is not counted, since each completion is an event of the protocol.
+  Task finish;
+  if (const size_t byte_count = result.certificate().size(); byte_count >= kMinCountedBytes) {
+    queued_bytes_[shard] += byte_count;
+    finish = lifetime_.Guard([this, shard, byte_count] { queued_bytes_[shard] -= byte_count; });
+  }
+  auto classify_links = [attempt = attempt_, pool = pool_, result = std::move(result),
                          candidates = std::move(candidates)] {
     if (result.part() != wire::SlotResult::CERTIFICATE) {
       UninitializedVector<Link> changed_links;
@@ -80,10 +106,11 @@ void ResultForwarder::ClassifyResult(wire::SlotResult result,
     }
     if (result.part() != wire::SlotResult::CHANGED_LINKS) {
       AppendDecodedList(result.certificate(), candidates->crossing);
+      pool->AddSlot(candidates, attempt->cuts.fragments);
     }
   };
-  context_.actions.emplace_back(
-      ComputeAction{Computation::kClassify, update_count, std::move(classify_links), nullptr});
+  context_.actions.emplace_back(ComputeAction{Computation::kClassify, update_count,
+                                              std::move(classify_links), std::move(finish)});
 }
 
 void ResultForwarder::AdvanceState() {
@@ -99,8 +126,8 @@ void ResultForwarder::ForwardResults(NodeId coordinator, size_t first_index) {
   const auto unsent = std::span(covered_slots_).subspan(first_index);
   context_.StartComputation(
       Computation::kMerge, attempt_->cuts.links.size(),
-      [attempt = attempt_, slots = std::vector(unsent.begin(), unsent.end())] {
-        return MergeResults(*attempt, slots);
+      [attempt = attempt_, pool = pool_, slots = std::vector(unsent.begin(), unsent.end())] {
+        return MergeResults(*attempt, *pool, slots);
       },
       lifetime_.Guard([this, coordinator, path = path_](wire::CellResult result) mutable {
         is_merging_ = false;
@@ -112,7 +139,7 @@ void ResultForwarder::ForwardResults(NodeId coordinator, size_t first_index) {
       }));
 }
 
-wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
+wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt, const CertificatePool& pool,
                                                const std::vector<CoveredSlot>& slots) {
   wire::CellResult result;
   *result.mutable_attempt() = attempt.id;
@@ -126,6 +153,11 @@ wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
     AppendParts(slots, merged.*list,
                 [=](const CoveredSlot& slot) -> const auto& { return *slot.candidates.*list; });
   };
+  // The pool may have taken the links of `slots`. Its links from other slots are harmless.
+  size_t link_count = pool.links.size();
+  for (const CoveredSlot& slot : slots) link_count += slot.candidates->crossing.size();
+  merged.crossing.reserve(link_count);
+  AppendCopies(pool.links, merged.crossing);
   merge_lists(&Candidates::crossing);
   merge_lists(&Candidates::light);
   merge_lists(&Candidates::unlabelled_light);

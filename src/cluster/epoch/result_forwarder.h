@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "cluster/epoch/attempt.h"
 #include "cluster/epoch/epoch_context.h"
@@ -34,7 +35,7 @@ class ResultForwarder {
   void HedgeSlot(Slot slot);
   void RecordSearch(const wire::WorkRequest::Slot& replica);
   // `result` belongs to this attempt, and `path` leads to it.
-  void AddSlotResult(wire::SlotResult result, const CriticalPath& path);
+  void AddSlotResult(NodeId shard, wire::SlotResult result, const CriticalPath& path);
   // Call it after each event.
   void AdvanceState();
   TimePoint GetDeadline() const { return relay_.GetDeadline(); }
@@ -46,9 +47,20 @@ class ResultForwarder {
     std::shared_ptr<Candidates> candidates;  // Only the executor reads or writes them.
   };
 
-  static wire::CellResult MergeResults(const Attempt& attempt,
+  // Bounds the crossing links of all covered slots. Only the executor reads or writes it.
+  struct CertificatePool {
+    // Beyond GetMaxUnmergedLinkCount, it moves the slots' crossing links to `links`.
+    void AddSlot(std::shared_ptr<Candidates> candidates, const Fragments& fragments);
+
+    UninitializedVector<LabelledLink> links;  // The minimum spanning forest of the moved ones.
+    std::vector<std::shared_ptr<Candidates>> unmerged_slots;
+    size_t unmerged_link_count = 0;
+  };
+
+  static wire::CellResult MergeResults(const Attempt& attempt, const CertificatePool& pool,
                                        const std::vector<CoveredSlot>& slots);
-  void ClassifyResult(wire::SlotResult result, std::shared_ptr<Candidates> candidates);
+  void ClassifyResult(NodeId shard, wire::SlotResult result,
+                      std::shared_ptr<Candidates> candidates);
   void ForwardResults(NodeId coordinator, size_t first_index);
 
   EpochContext& context_;
@@ -56,12 +68,14 @@ class ResultForwarder {
   GatherRelay relay_;
   std::set<Slot> hedged_slots_;
   // From the secondaries of slots that are not hedged.
-  std::map<Slot, std::pair<wire::SlotResult, CriticalPath>> spare_results_;
+  std::map<Slot, std::tuple<NodeId, wire::SlotResult, CriticalPath>> spare_results_;
   // Of split results that lack their certificate.
   std::map<Slot, std::shared_ptr<Candidates>> classified_links_;
   std::vector<CoveredSlot> covered_slots_;
-  size_t due_count_ = 0;                  // The first covered slots, which wait for no others.
-  std::map<NodeId, size_t> sent_counts_;  // By subscriber.
+  const std::shared_ptr<CertificatePool> pool_ = std::make_shared<CertificatePool>();
+  std::map<NodeId, size_t> queued_bytes_;  // Of each shard node's certificates, until decoded.
+  size_t due_count_ = 0;                   // The first covered slots, which wait for no others.
+  std::map<NodeId, size_t> sent_counts_;   // By subscriber.
   bool is_merging_ = false;
   CriticalPath path_;  // To the last result that covered a slot.
   Lifetime lifetime_;

@@ -1,5 +1,7 @@
 #include "cluster/epoch/work_dispatcher.h"
 
+#include "cluster/topology/epoch_memory.h"
+
 namespace spantree {
 
 void WorkDispatcher::HandleWorkRequest(const Caller& caller, wire::WorkRequest request) {
@@ -131,6 +133,12 @@ void WorkDispatcher::StartAttempt() {
     return entry.first.count() != context_.topology.slots.size();
   });
   const uint64_t cut_count = state_.forwarder->attempt()->cuts.links.size();
+  // A node holds the certificates of all its members at once.
+  std::map<NodeId, uint64_t> member_counts;
+  std::erase_if(primaries, [&](const auto& entry) {
+    const uint64_t member_count = ++member_counts[entry.second];
+    return member_count > 1 && member_count * cut_count > kMaxMergingCutCount;
+  });
   merge_plan_ = {primaries, cut_count / context_.options.cuts_per_merge_member};
   if (merge_plan_.EstimateSavedLinks(cut_count) < context_.options.min_merge_saving_links) {
     merge_plan_ = {};

@@ -6,14 +6,13 @@
 #include "cluster/query/link_export.h"
 #include "cluster/query/no_op_query.h"
 #include "cluster/query/what_if_query.h"
+#include "cluster/topology/epoch_memory.h"
 
 namespace spantree {
 namespace {
 
 constexpr size_t kMaxWaitingRequestCount = 512;
 constexpr size_t kMaxSelectionCount = 32;
-// The peak of a node with all roles, if each update deletes a tree link.
-constexpr uint64_t kBytesPerWhatIfUpdate = 500;
 
 // Takes the updates of a what-if, which GetResult does not need.
 std::shared_ptr<SnapshotQuery> CreateQuery(AnalysisQuery& request) {
@@ -90,7 +89,7 @@ std::optional<Error> AnalysisServer::AdmitRequest(PendingRequest& request, size_
   const auto* what_if = std::get_if<WhatIfQuery>(&request.query);
   if (what_if == nullptr) return std::nullopt;
   const bool is_gateway_local = request.caller.address.node == context_.runtime.GetAddress().node;
-  return request.memory.TryResize(what_if->update_count * kBytesPerWhatIfUpdate,
+  return request.memory.TryResize(ComputeWhatIfBytes(what_if->update_count),
                                   is_gateway_local ? what_if->gateway_bytes : 0);
 }
 

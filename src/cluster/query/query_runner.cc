@@ -203,8 +203,11 @@ void QueryRunner::SendTask(const std::shared_ptr<const SlotTask>& task, wire::Sl
   StartCall(std::move(request), std::move(slots),
             {kSlotTaskTiming, kSlotLookupTimeout, task->function->uses_all_replicas},
             [this, task](Result<SlotCallResult> result) {
-              if (!result) return RetryQuery(result.error());
-              FinishTask(task, std::move(*result));
+              if (result) return FinishTask(task, std::move(*result));
+              // A second attempt has asked all replicas.
+              if (result.error().code == wire::MEMORY_FULL && attempt_count_ > 1)
+                return CompleteQuery(result.error());
+              RetryQuery(result.error());
             });
 }
 

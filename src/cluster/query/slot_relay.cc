@@ -69,10 +69,10 @@ void SlotRelay::HandleReply(wire::SlotReply reply) {
   bool is_new_slot = false;
   for (const auto& replica : reply.replicas()) {
     call.open_replicas[GetReplicaKey(replica)].watch.reset();
-    *call.waiting_reply.add_replicas() = replica;
     is_new_slot |= call.gather.AddResult(Slot(replica.slot()), ReplicaRole::kPrimary, now);
   }
-  if (!reply.output().empty()) call.waiting_outputs.push_back(std::move(*reply.mutable_output()));
+  reply.set_is_to_relay(call.request->is_from_relay());
+  call.waiting_replies.push_back(std::move(reply));
   if (!is_new_slot || call.gather.GetDeadline() <= now) return ForwardReplies(call_id);
   context_.runtime.Schedule(call.gather.GetDeadline() - now,
                             [this, call_id] { ForwardReplies(call_id); });
@@ -80,26 +80,42 @@ void SlotRelay::HandleReply(wire::SlotReply reply) {
 
 void SlotRelay::ForwardReplies(uint64_t call_id) {
   const auto entry = calls_.find(call_id);
-  if (entry == calls_.end() || entry->second.waiting_reply.replicas().empty()) return;
+  if (entry == calls_.end() || entry->second.waiting_replies.empty()) return;
   RelayedCall& call = entry->second;
   call.gather.TakeDueForwarding(call.gather.GetDeadline());
-  call.waiting_reply.set_call_id(call_id);
-  call.waiting_reply.set_is_to_relay(call.request->is_from_relay());
-  auto send_reply = [this, origin = call.origin,
-                     reply = std::exchange(call.waiting_reply, {})](std::string output) mutable {
+  const NodeId origin = call.origin;
+  const SlotFunction& function = GetSlotFunction(call.request->function());
+  std::vector<wire::SlotReply> replies = std::exchange(call.waiting_replies, {});
+  size_t output_bytes = 0;
+  for (const wire::SlotReply& reply : replies) output_bytes += reply.output().size();
+  const auto reservation = std::make_shared<MemoryReservation>(context_.MakeReservation());
+  if (replies.size() > 1 && output_bytes > 0 && function.estimate_combine_bytes != nullptr &&
+      reservation->TryResize(
+          function.estimate_combine_bytes(call.request->shared_input(), output_bytes))) {
+    // A later relay or the origin combines them instead.
+    for (wire::SlotReply& reply : replies) SendFinalReply(origin, std::move(reply));
+    return;
+  }
+
+  wire::SlotReply combined_reply;
+  combined_reply.set_call_id(call_id);
+  combined_reply.set_is_to_relay(call.request->is_from_relay());
+  std::vector<std::string> outputs;
+  for (wire::SlotReply& reply : replies) {
+    combined_reply.mutable_replicas()->MergeFrom(reply.replicas());
+    if (!reply.output().empty()) outputs.push_back(std::move(*reply.mutable_output()));
+  }
+  auto send_reply = [this, origin, reservation,
+                     reply = std::move(combined_reply)](std::string output) mutable {
     reply.set_output(std::move(output));
     SendFinalReply(origin, std::move(reply));
   };
-  std::vector<std::string> outputs = std::exchange(call.waiting_outputs, {});
   if (outputs.size() <= 1) return send_reply(outputs.empty() ? "" : std::move(outputs.front()));
-  size_t byte_count = call.request->shared_input().size();
-  for (const std::string& output : outputs) byte_count += output.size();
-  auto combine = [request = call.request, outputs = std::move(outputs)]() mutable {
-    return CombineOutputs(GetSlotFunction(request->function()), request->shared_input(),
-                          std::move(outputs));
+  auto combine = [&function, request = call.request, outputs = std::move(outputs)]() mutable {
+    return CombineOutputs(function, request->shared_input(), std::move(outputs));
   };
-  context_.RunWork(byte_count <= kMaxSmallMergeBytes, Lane::kCompute, std::move(combine),
-                   std::move(send_reply));
+  context_.RunWork(call.request->shared_input().size() + output_bytes <= kMaxSmallMergeBytes,
+                   Lane::kCompute, std::move(combine), std::move(send_reply));
 }
 
 void SlotRelay::SendFinalReply(NodeId origin, wire::SlotReply reply) {

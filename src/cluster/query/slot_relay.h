@@ -24,8 +24,7 @@ class SlotRelay {
     std::shared_ptr<const wire::SlotRequest> request;  // Without targets.
     GatherRelay gather;
     std::map<ReplicaKey, OpenReplica> open_replicas;
-    wire::SlotReply waiting_reply;  // Without its output.
-    std::vector<std::string> waiting_outputs;
+    std::vector<wire::SlotReply> waiting_replies;
   };
 
   void ForwardReplies(uint64_t call_id);

@@ -106,13 +106,19 @@ void SlotServer::RunTask(const ReplyRoute& route,
   const SlotFunction& function = GetSlotFunction(request->function());
   // A task whose snapshot is released while it waits does not run.
   auto run = [&runtime = context_.runtime, &function, request, &target,
-              weak_snapshot =
-                  std::weak_ptr(entry->second.snapshot)]() -> std::optional<std::string> {
+              weak_snapshot = std::weak_ptr(entry->second.snapshot)]() -> Result<std::string> {
     const std::shared_ptr<SlotSnapshot> snapshot = weak_snapshot.lock();
-    if (!snapshot) return std::nullopt;
+    if (!snapshot) return Error{wire::UNAVAILABLE, std::string(kLostSnapshot)};
     // A delayed duplicate of an earlier task may run on another lane.
     const std::scoped_lock lock(snapshot->mutex());
-    if (!snapshot->Advance(*request, target)) return std::nullopt;
+    if (!snapshot->Advance(*request, target))
+      return Error{wire::UNAVAILABLE, std::string(kLostSnapshot)};
+    MemoryReservation reservation(runtime.GetMemoryAccount(), MemoryUse::kQuery);
+    if (function.estimate_run_bytes != nullptr) {
+      const std::optional<Error> refusal = reservation.TryResize(
+          function.estimate_run_bytes(*snapshot, request->shared_input(), target.input()));
+      if (refusal) return *refusal;
+    }
     return function.run(*snapshot, request->shared_input(), target.input(), runtime);
   };
   wire::SlotReply::Replica replica;
@@ -121,10 +127,12 @@ void SlotServer::RunTask(const ReplyRoute& route,
   replica.mutable_snapshot()->set_epoch(request->epoch());
   replica.mutable_snapshot()->set_tour_hash(request->tour_hash());
   context_.ComputeOnLane(
-      function.lane, std::move(run), [this, task_key, replica](std::optional<std::string> output) {
+      function.lane, std::move(run), [this, task_key, replica](Result<std::string> output) {
         const ReplyRoute latest_route = pending_tasks_.extract(task_key).mapped();
-        if (!output)
-          return RefuseRequest(latest_route, task_key.second, wire::UNAVAILABLE, kLostSnapshot);
+        if (!output) {
+          return RefuseRequest(latest_route, task_key.second, output.error().code,
+                               output.error().message);
+        }
         SendReply(latest_route, task_key.second, wire::SlotReply::FINISHED, replica,
                   std::move(*output));
       });

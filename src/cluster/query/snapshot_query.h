@@ -27,6 +27,11 @@ struct SlotFunction {
   bool needs_labels = false;       // `run` uses SlotSnapshot::store.
   bool uses_all_replicas = false;  // Not only one per slot.
   Lane lane = Lane::kSlotTask;     // Short functions use kQuery, to overtake the searches.
+  // The memory that `run` and `combine` take, unless it is small.
+  uint64_t (*estimate_run_bytes)(SlotSnapshot& snapshot, std::string_view shared_input,
+                                 std::string_view input) = nullptr;
+  uint64_t (*estimate_combine_bytes)(std::string_view shared_input,
+                                     uint64_t output_bytes) = nullptr;
 };
 
 // The form of a function in a message.

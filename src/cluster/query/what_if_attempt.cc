@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "forest/certificate_limit.h"
 #include "forest/forest.h"
 #include "graph/change_kinds.h"
 #include "graph/link_codec.h"
@@ -86,7 +87,10 @@ std::string SearchWhatIfSlot(LinkStore& store, const Fragments& fragments,
 
 std::string MergeWhatIfOutputs(const Fragments& fragments, std::span<const std::string> outputs) {
   WhatIfOutput merged;
-  for (const std::string& output : outputs) AppendDecodedOutput(output, merged);
+  for (const std::string& output : outputs) {
+    LimitCertificateLinks(merged.certificate, fragments);
+    AppendDecodedOutput(output, merged);
+  }
   KeepSpanningForest(merged.certificate, fragments);
   return EncodeOutput(merged);
 }

@@ -2,6 +2,8 @@
 
 #include "cluster/codec/tour_codec.h"
 #include "cluster/query/what_if_attempt.h"
+#include "cluster/topology/epoch_memory.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
@@ -16,6 +18,16 @@ std::string SearchSnapshotForWhatIf(SlotSnapshot& snapshot, std::string_view enc
 std::string CombineOutputs(std::string_view encoded_fragments,
                            std::span<const std::string> outputs) {
   return MergeWhatIfOutputs(DecodeFragments(encoded_fragments), outputs);
+}
+
+uint64_t EstimateSearchBytes(SlotSnapshot& snapshot, std::string_view encoded_fragments,
+                             std::string_view updates) {
+  return ComputeSearchBytes(DecodeCutCount(encoded_fragments), ValidateEncodedUpdates(updates),
+                            snapshot.store().GetLinkCount(), GetComputeThreadCount());
+}
+
+uint64_t EstimateCombineBytes(std::string_view encoded_fragments, uint64_t output_bytes) {
+  return ComputeOutputMergeBytes(DecodeCutCount(encoded_fragments), output_bytes);
 }
 
 class WhatIfSnapshotQuery : public SnapshotQuery {
@@ -59,8 +71,11 @@ class WhatIfSnapshotQuery : public SnapshotQuery {
 
 }  // namespace
 
-const SlotFunction kWhatIfFunction = {
-    .run = SearchSnapshotForWhatIf, .combine = CombineOutputs, .needs_labels = true};
+const SlotFunction kWhatIfFunction = {.run = SearchSnapshotForWhatIf,
+                                      .combine = CombineOutputs,
+                                      .needs_labels = true,
+                                      .estimate_run_bytes = EstimateSearchBytes,
+                                      .estimate_combine_bytes = EstimateCombineBytes};
 
 std::unique_ptr<SnapshotQuery> CreateWhatIfQuery(WhatIfQuery query) {
   return std::make_unique<WhatIfSnapshotQuery>(std::move(query));

@@ -4,9 +4,12 @@
 
 #include "cluster/codec/tour_codec.h"
 #include "cluster/member/stage_timer.h"
+#include "cluster/topology/epoch_memory.h"
 #include "cluster/topology/placement.h"
 #include "cluster/topology/sizing.h"
 #include "graph/link_codec.h"
+#include "graph/parallel_for.h"
+#include "io/memory_account.h"
 
 namespace spantree {
 namespace {
@@ -126,6 +129,7 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   if (run.splices.empty() && run.epoch == last_run_.epoch && run.tour_hash == last_run_.tour_hash) {
     run.splices = std::move(last_run_.splices);
   }
+  if (work.has_attempt()) ReserveSearchMemory(DecodeCutCount(work.fragments()));
   const Fragments fragments = work.has_attempt() ? DecodeFragments(work.fragments()) : Fragments();
 
   for (const wire::WorkReply::Slot& slot_work : work.slots()) {
@@ -141,6 +145,17 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   last_run_ = std::move(run);
 }
 
+// This thread measures nothing during the search, so the node must release its free pages before.
+void ShardService::ReserveSearchMemory(uint64_t cut_count) {
+  if (cut_count <= kUpdatesPerBatch) return;
+  MemoryAccount& account = *runtime().GetMemoryAccount();
+  account.SetPeakArrayBytes(
+      ServiceKind::kShard,
+      GetMemoryReserve().peak_array_bytes + ComputeSearchBytes(cut_count, cut_count / slot_count(),
+                                                               cut_count, GetComputeThreadCount()));
+  account.MeasureRequiredBytes(account.limit_bytes());
+}
+
 void ShardService::StartSearch(Address cell, const wire::WorkReply& work,
                                const wire::WorkReply::Slot& slot_work, const Fragments& fragments) {
   wire::SlotResult result;
@@ -151,7 +166,8 @@ void ShardService::StartSearch(Address cell, const wire::WorkReply& work,
   SlotReplica& replica = *replicas_.at(Slot(result.slot()));
   const std::vector<Update>& updates =
       replica.StartAttempt(slot_work.attempt_updates(), Version(work.attempt().version()));
-  if (is_secondary && !slot_work.has_merge_members() && !replica.store()->links().IsEager()) {
+  if (is_secondary && !slot_work.has_merge_members() && !replica.store()->links().IsEager() &&
+      fragments.count <= kMaxConcurrentSearchCutCount) {
     return SearchFork(cell, std::move(result), updates, fragments);
   }
   SearchSlot(cell, std::move(result), updates, fragments, slot_work.merge_members(),

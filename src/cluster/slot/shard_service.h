@@ -29,6 +29,8 @@ class ShardService : public Member {
   // The next poll waits for the results of SearchSlot, since the cell would ask for them again.
   void FinishTask();
   void RunWork(Address cell, const wire::WorkReply& work);
+  // Adds the search to the memory reserve, until the next report.
+  void ReserveSearchMemory(uint64_t cut_count);
   void StartSearch(Address cell, const wire::WorkReply& work,
                    const wire::WorkReply::Slot& slot_work, const Fragments& fragments);
   // Both complete and send `result`, which names the slot and the attempt.

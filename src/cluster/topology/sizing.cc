@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/topology/config.h"
+#include "cluster/topology/epoch_memory.h"
 #include "cluster/topology/placement.h"
 #include "graph/check.h"
 
@@ -18,11 +19,28 @@ constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerSite + 56;
 constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;
 // Two of the longest checkpoint intervals, of 32 million updates each, and the reserve.
 constexpr uint64_t kLogDiskBytes = uint64_t{3} << 30;
-// An epoch may then take a sixteenth of a node, and one request more, at 1,000 bytes per update.
+// Under sustained load, epochs overlap with each other and with rebuilds, so they stay smaller than
+// a single one could be (journal/bug-reprices-exceed-memory.md).
 constexpr uint64_t kForestNodeBytesPerEpochUpdate = 16'000;
 // A slot needs less per update. From 3 GiB on, a shard node permits the largest default epoch.
 constexpr uint64_t kShardNodeBytesPerEpochUpdate = 4'000;
 constexpr uint64_t kMinEpochUpdateCount = 10'000;
+// A planned cluster takes this many updates of tree links in one write.
+constexpr uint64_t kPlannedBurstUpdateCount = 400'000;
+
+// The limit at which a node that holds its part of the graph admits such a write.
+uint64_t ComputeBurstMemoryBytes(const SizingRequest& request, const EpochRole& role) {
+  const uint64_t slot_link_count = (request.link_count + role.slot_count - 1) / role.slot_count;
+  uint64_t byte_count =
+      kProcessMemoryBytes +
+      ComputeEpochBytes(role, {request.site_count, request.link_count}, kPlannedBurstUpdateCount);
+  if (role.has_forest) byte_count += request.site_count * kMemoryBytesPerSite;
+  if (role.replica_count > 0) {
+    byte_count +=
+        slot_link_count * (role.replica_count * kArrayBytesPerLink + kCompactionBytesPerLink);
+  }
+  return byte_count;
+}
 
 std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_count) {
   const std::vector<NodeRoles> nodes = ChooseRoles(node_count, request.core_count);
@@ -30,6 +48,9 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
   const uint64_t slot_link_count = (request.link_count + slot_count - 1) / slot_count;
   const size_t substitute_count = std::ranges::count_if(
       nodes, [](const NodeRoles& roles) { return roles.shard && !roles.forest; });
+  const size_t cell_count = std::min<size_t>(
+      std::ranges::count(nodes, true, &NodeRoles::forest),
+      std::max<size_t>(slot_count / ClusterOptions().shards_per_cell, kReplicaCount));
   std::vector<NodeGroup> groups;
   for (const NodeRoles& roles : nodes) {
     if (groups.empty() || groups.back().roles != roles) {
@@ -40,11 +61,17 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
           kProcessMemoryBytes + roles.log * kLogMemoryBytes +
           roles.forest * request.site_count * kPeakMemoryBytesPerSite +
           roles.shard * replica_count * slot_link_count * kMemoryBytesPerLink;
-      groups.push_back({roles, 0,
-                        static_cast<uint64_t>(used_bytes / ClusterOptions().max_memory_utilization),
-                        (roles.log ? kLogDiskBytes : LogOptions().min_free_disk_bytes) +
-                            roles.forest * request.site_count * kDiskBytesPerSite +
-                            roles.shard * (replica_count + 1) * slot_link_count * sizeof(Link)});
+      const EpochRole role{roles.forest,       roles.shard * replica_count,
+                           request.core_count, slot_count,
+                           slot_count,         cell_count};
+      const uint64_t burst_bytes =
+          roles.log * kLogMemoryBytes + ComputeBurstMemoryBytes(request, role);
+      groups.push_back(
+          {roles, 0,
+           std::max<uint64_t>(used_bytes / ClusterOptions().max_memory_utilization, burst_bytes),
+           (roles.log ? kLogDiskBytes : LogOptions().min_free_disk_bytes) +
+               roles.forest * request.site_count * kDiskBytesPerSite +
+               roles.shard * (replica_count + 1) * slot_link_count * sizeof(Link)});
     }
     ++groups.back().node_count;
   }

@@ -34,7 +34,7 @@ constexpr uint64_t GetEpochReserveBytes(ServiceKind service, uint64_t memory_byt
 }
 // The chunk cache of a service of `node`. There is no bound for a node that `placement` lacks.
 uint64_t GetMaxChunkCacheBytes(const wire::Placement& placement, NodeId node);
-// The epoch size for which each node with a replica has the memory.
+// The size at which an epoch takes no further request, for the smallest node with a replica.
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement);
 // The most that one put adds to the checkpoints of any log member, on average over the slots.
 uint64_t GetCheckpointBytesPerPut(const wire::Placement& placement);

@@ -1,0 +1,222 @@
+"""The largest request that a cluster admits keeps every node within its memory limit.
+
+A refusal names the size that src/cluster/topology/epoch_memory.h computes for the smallest node.
+Each test sends that size, so it fails if the node's real peak exceeds the computed bound.
+"""
+
+import json
+import re
+
+import numpy
+import pytest
+from cluster_processes import TIMEOUT_S, run_command
+from fault_cluster import wait_for_result
+from test_admission_limits import read_peak_mib
+
+COST_KEY_OF_ONE = 1 + 20 * 9 * 10**16  # docs/api.md has the encoding.
+BINARY_HEADERS = {"Content-Type": "application/vnd.spantree.updates"}
+PUT, DELETE, REPRICE = range(3)
+SITE_COUNT = 500_000
+LARGE_MIB = 4096
+MIN_UPDATE_COUNT = 50_000
+
+
+def encode_updates(operation, *columns):
+    fields = [("operation", "u1"), *((f"field_{index}", "<u8") for index in range(len(columns)))]
+    rows = numpy.empty(len(columns[0]), fields)
+    rows["operation"] = operation
+    for (name, _), column in zip(fields[1:], columns):
+        rows[name] = column
+    return rows.tobytes()
+
+
+class Workload:
+    """Draws the links of a graph, and requests that hit its tree."""
+
+    def __init__(self, cluster, seed, site_count=SITE_COUNT):
+        self.site_count = site_count
+        self.cluster = cluster
+        self.generator = numpy.random.default_rng(seed)
+
+    def draw_ids(self, count):
+        """Random ids and costs take the most bytes in messages."""
+        return self.generator.integers(2**62, size=count)
+
+    def draw_costs(self, count, rank):
+        """All costs of a rank are below those of the next one."""
+        return COST_KEY_OF_ONE + rank * 10**15 + self.generator.integers(10**15, size=count)
+
+    def draw_sites(self, count):
+        return self.generator.integers(self.site_count, size=(2, count))
+
+    def send_request(self, target, body):
+        """Returns the reply, or the error if the request is too large."""
+
+        def try_request():
+            status, reply = self.cluster.send_request(
+                0, target, body, TIMEOUT_S, headers=BINARY_HEADERS
+            )
+            is_too_large = status == 503 and "smaller request" in reply["error"]["message"]
+            return reply if status == 200 or is_too_large else None
+
+        return wait_for_result(try_request, f"{target} answers")
+
+    def store_graph(self, shape, link_count):
+        """Returns the rows of link ids, costs, and the two sites."""
+        sites = numpy.arange(1, self.site_count)
+        parents = {
+            "path": sites - 1,
+            "star": 0 * sites,
+            "random": self.generator.integers(sites),
+        }[shape]
+        ends = numpy.hstack([[sites, parents], self.draw_sites(link_count - len(sites))])
+        costs = numpy.hstack(
+            [self.draw_costs(len(sites), 1), self.draw_costs(link_count - len(sites), 2)]
+        )
+        columns = numpy.vstack([self.draw_ids(link_count), costs, ends])
+        for part in numpy.array_split(columns, link_count // 50_000, axis=1):
+            assert "error" not in self.send_request("/v1/updates", encode_updates(PUT, *part))
+        return columns
+
+    def list_tree_ids(self):
+        lines = self.cluster.fetch_json(0, "/v1/tree/links")["csv"].splitlines()[1:]
+        return self.generator.permutation([int(line.partition(",")[0]) for line in lines])
+
+    def encode_request(self, kind, link_ids):
+        count = len(link_ids)
+        if kind == "delete":
+            return encode_updates(DELETE, link_ids)
+        if kind == "reprice":
+            return encode_updates(REPRICE, link_ids, self.draw_costs(count, 3))
+        if kind == "insert":
+            link_ids = self.draw_ids(count)
+        return encode_updates(PUT, link_ids, self.draw_costs(count, 0), *self.draw_sites(count))
+
+    def send_largest_write(self, kind):
+        """Returns the number of updates that were stored."""
+        link_ids = self.list_tree_ids()
+        while "error" in (
+            reply := self.send_request("/v1/updates", self.encode_request(kind, link_ids))
+        ):
+            max_count = int(re.search(r"memory for (\d+) at once", reply["error"]["message"])[1])
+            link_ids = link_ids[: max_count * 99 // 100]
+        return len(link_ids)
+
+    def send_largest_what_if(self):
+        link_ids = self.list_tree_ids()
+        while "error" in self.send_request("/v1/what-if", encode_updates(DELETE, link_ids)):
+            link_ids = link_ids[: len(link_ids) * 2 // 3]
+        return len(link_ids)
+
+
+def start_cluster(make_cluster, nodes, flags=()):
+    """`nodes` has the roles and the memory limit in MiB of each node."""
+    cluster = make_cluster(len(nodes), flags, uses_proxy=False)
+    for node, (roles, limit_mib) in enumerate(nodes):
+        cluster.node_flags[node] = ["--role", roles, "--memory-limit", f"{limit_mib}MiB"]
+    cluster.start_and_wait(cluster.members)
+    return cluster
+
+
+def check_peaks(cluster, nodes, description):
+    """A further epoch waits for the primaries to apply the last one."""
+    cluster.fetch_json(0, "/v1/updates", {"updates": [{"op": "delete", "link_id": 0}]})
+    peaks_mib = [read_peak_mib(cluster, node) for node in range(len(nodes))]
+    print(f"{description}: peaks_mib={peaks_mib}")
+    for peak_mib, (roles, limit_mib) in zip(peaks_mib, nodes):
+        assert peak_mib <= limit_mib, f"a {roles} node after {description}"
+
+
+def list_shard_nodes(limit_mib):
+    return [("log+forest", LARGE_MIB), *[("shard", limit_mib)] * 6]
+
+
+SMALL_FOREST = [("log+shard", LARGE_MIB), ("forest", 288)]
+SMALL_NODE = [("log", LARGE_MIB), ("forest+shard", 448)]
+
+
+# A full node refuses puts, so the shard nodes that get them are larger.
+@pytest.mark.parametrize(
+    "nodes, slot_count, shape, link_count, kinds",
+    [
+        pytest.param(list_shard_nodes(104), 6, "path", 550_000, "reprice,delete", id="shard-path"),
+        pytest.param(list_shard_nodes(104), 24, "star", 550_000, "reprice,delete", id="shard-star"),
+        pytest.param(list_shard_nodes(176), 6, "random", 750_000, "insert,move", id="shard-puts"),
+        pytest.param(SMALL_FOREST, 24, "random", 2_000_000, "reprice,delete", id="forest"),
+        pytest.param(SMALL_FOREST, 3, "path", 1_000_000, "move,insert", id="forest-puts"),
+        pytest.param(SMALL_NODE, 1, "random", 1_000_000, "reprice,delete", id="both"),
+        pytest.param(SMALL_NODE, 1, "star", 750_000, "move,insert", id="both-puts"),
+    ],
+)
+def test_largest_write_fits(make_cluster, nodes, slot_count, shape, link_count, kinds):
+    cluster = start_cluster(make_cluster, nodes, ["--slots", slot_count])
+    workload = Workload(cluster, seed=slot_count)
+    workload.store_graph(shape, link_count)
+    for kind in kinds.split(","):
+        update_count = workload.send_largest_write(kind)
+        check_peaks(cluster, nodes, f"kind={kind} update_count={update_count}")
+        # Neither is everything refused, nor is the bound out of reach.
+        assert MIN_UPDATE_COUNT <= update_count < SITE_COUNT - 1
+
+
+def compute_tree_ids(columns, site_count):
+    """Kruskal's algorithm."""
+    parents = list(range(site_count))
+
+    def find_root(site):
+        while parents[site] != site:
+            parents[site] = parents[parents[site]]
+            site = parents[site]
+        return site
+
+    tree_ids = set()
+    for link_id, _, site_a, site_b in columns[:, numpy.lexsort(columns[:2])].T.tolist():
+        root_a, root_b = find_root(site_a), find_root(site_b)
+        if root_a != root_b:
+            parents[root_a] = root_b
+            tree_ids.add(link_id)
+    return tree_ids
+
+
+def test_certificates_that_are_merged_on_arrival_give_the_exact_tree(make_cluster):
+    """The slots return about ten links per cut."""
+    cluster = start_cluster(make_cluster, [("log+forest+shard", LARGE_MIB)], ["--slots", 24])
+    workload = Workload(cluster, seed=1, site_count=60_000)
+    columns = workload.store_graph("random", 700_000)
+    link_ids = workload.list_tree_ids()
+    body = encode_updates(DELETE, link_ids)
+    preview = workload.send_request("/v1/what-if", body)
+    assert "error" not in workload.send_request("/v1/updates", body)
+
+    remaining = columns[:, ~numpy.isin(columns[0], link_ids)]
+    assert set(workload.list_tree_ids()) == compute_tree_ids(remaining, workload.site_count)
+    assert preview["after"]["total_cost"] == cluster.fetch_json(0)["total_cost"]
+
+
+def test_largest_what_if_fits_into_the_shard_nodes(make_cluster):
+    nodes = list_shard_nodes(104)
+    cluster = start_cluster(make_cluster, nodes)
+    workload = Workload(cluster, seed=1)
+    workload.store_graph("random", 550_000)
+    update_count = workload.send_largest_what_if()
+    check_peaks(cluster, nodes, f"a what-if with update_count={update_count}")
+    assert MIN_UPDATE_COUNT <= update_count < SITE_COUNT - 1
+
+
+@pytest.mark.parametrize("node_count", [3, 8])
+def test_planned_cluster_takes_a_burst_as_one_write(make_cluster, node_count):
+    link_count = 1_500_000
+    plan = run_command(
+        "plan", "--sites", SITE_COUNT, "--links", link_count, "--nodes", node_count, "--json"
+    )
+    nodes = [
+        ("+".join(group["roles"]), group["memory_bytes"] >> 20)
+        for group in json.loads(plan.stdout)["groups"]
+        for _ in range(group["nodes"])
+    ]
+    cluster = start_cluster(make_cluster, nodes)
+    workload = Workload(cluster, seed=node_count)
+    workload.store_graph("random", link_count)
+    body = workload.encode_request("reprice", workload.list_tree_ids()[:400_000])
+    assert "error" not in workload.send_request("/v1/updates", body)
+    check_peaks(cluster, nodes, "the burst")
