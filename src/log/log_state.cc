@@ -82,7 +82,7 @@ wire::LogBounds LogState::GetBounds() const {
   bounds.set_base_version(restore_.base_version());
   bounds.set_base_epoch(restore_.base_epoch());
   const wire::LostVersions lost_versions = GetLostVersions(restore_);
-  if (!lost_versions.ranges().empty()) *bounds.mutable_lost_versions() = lost_versions;
+  if (lost_versions.ByteSizeLong() > 0) *bounds.mutable_lost_versions() = lost_versions;
   bounds.set_restored_version(std::max(GetRestoredVersion(), GetGapEnd(lost_versions)).value);
   return bounds;
 }
