@@ -1,4 +1,5 @@
 // The fault of FaultInjector that offers a deposed leader the delta of its successor's updates.
+#include "log/log_header.h"
 #include "simulator/fault_injector.h"
 #include "simulator/graph_generator.h"
 
@@ -10,15 +11,19 @@ using std::chrono_literals::operator""ms;
 enum class Phase : uint8_t {
   kUnreplicated,  // The leader stores writes that reach no follower.
   kSuspended,     // Its machine is suspended, and the others elect a successor.
-  kNoDeltas,      // The successor commits writes, but no delta.
+  kNewWrites,     // The successor commits writes, but only the epochs that the leader has too.
   kNoSuccessor,   // The other members are silent or down.
   kResumed,       // Only the deposed leader answers the coordinators.
 };
 
-bool IsLost(Phase phase, NodeId leader, const Envelope& envelope) {
+// `last_epoch` is that of the leader's log, which its messages reveal in the first phase.
+bool IsLost(Phase phase, NodeId leader, Epoch& last_epoch, const Envelope& envelope) {
   const wire::LogMessage& message = envelope.message.log();
   if (phase == Phase::kUnreplicated) {
-    return envelope.sender.node == leader && !message.raft().append_request().entries().empty();
+    const auto& entries = message.raft().append_request().entries();
+    if (envelope.sender.node != leader || entries.empty()) return false;
+    last_epoch = std::max(last_epoch, DecodeStruct<LogHeader>(entries.rbegin()->header()).epoch);
+    return true;
   }
   const auto is_unreachable = [&](Address address) {
     return address.node == leader
@@ -26,7 +31,7 @@ bool IsLost(Phase phase, NodeId leader, const Envelope& envelope) {
                : phase >= Phase::kNoSuccessor && address.service == ServiceKind::kLog;
   };
   return is_unreachable(envelope.sender) || is_unreachable(envelope.destination) ||
-         (phase == Phase::kNoDeltas && message.proposal().has_delta());
+         (phase != Phase::kResumed && Epoch(message.proposal().delta().epoch()) > last_epoch);
 }
 
 }  // namespace
@@ -34,12 +39,13 @@ bool IsLost(Phase phase, NodeId leader, const Envelope& envelope) {
 void FaultInjector::DeposeLeadersPeriodically() {
   if (is_stopped_) return cluster_.SetMessageFilter(nullptr);
   const NodeId leader = monitor_.status().leader;
+  const auto last_epoch = std::make_shared<Epoch>();
   Duration delay = random_.DrawDuration(1000ms, 3000ms);
   const auto schedule_phase = [&](Phase phase, Duration duration, Task start) {
     ScheduleStep(std::exchange(delay, delay + duration), [=, this] {
       cluster_.Trace("FAULT deposed_leader at node {}: phase={}", leader, static_cast<int>(phase));
       cluster_.SetMessageFilter([=](const Envelope& envelope) {
-        return IsLost(phase, leader, envelope) ? Verdict::kDrop : Verdict::kDeliver;
+        return IsLost(phase, leader, *last_epoch, envelope) ? Verdict::kDrop : Verdict::kDeliver;
       });
       if (!is_stopped_) start();
     });
@@ -57,7 +63,7 @@ void FaultInjector::DeposeLeadersPeriodically() {
   const Duration busy_timeout = cluster_.config().options.timeouts.GetBusyTimeout();
   schedule_phase(Phase::kSuspended, random_.DrawDuration(busy_timeout / 4, busy_timeout),
                  [=, this] { cluster_.GetMachine(leader).Pause(); });
-  schedule_phase(Phase::kNoDeltas, random_.DrawDuration(50ms, 300ms), [=] { send_writes(2); });
+  schedule_phase(Phase::kNewWrites, random_.DrawDuration(50ms, 300ms), [=] { send_writes(2); });
   schedule_phase(Phase::kNoSuccessor, random_.DrawDuration({}, 2 * busy_timeout), [=, this] {
     if (random_.DrawBool()) return;
     for (const NodeId member : GetLogMembers(cluster_.GetPlacement())) {
