@@ -25,6 +25,10 @@
 With all rules, 3 terms and 5 entries per log, it has no violation in 14.1 million states.
 
 The simulator had a fault that deposes a paused leader, but it kept that leader isolated until the network healed, and the successor then answered first. The new fault lets only the deposed leader answer the coordinators.
+Without the fix, its first version failed 1 seed of 300, because the successor usually committed further epochs. With those deltas dropped, 9 of 200 fail.
+They fail on the check that a leader's delta covers no uncommitted entry. Without that check, none of the 200 went on to stop the cluster.
+
+The header field that holds the commit index looked unused, but release 5f70cec stored a time in it. The tests of its archives showed that after the first commit of this fix. Only a value below the delta's own index counts now.
 
 ## Other comparisons of numbers
 

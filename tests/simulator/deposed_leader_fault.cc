@@ -41,7 +41,7 @@ void FaultInjector::DeposeLeadersPeriodically() {
   const NodeId leader = monitor_.status().leader;
   const auto last_epoch = std::make_shared<Epoch>();
   Duration delay = random_.DrawDuration(1000ms, 3000ms);
-  const auto schedule_phase = [&](Phase phase, Duration duration, Task start) {
+  const auto schedule_phase = [&](Phase phase, Duration duration, const Task& start) {
     ScheduleStep(std::exchange(delay, delay + duration), [=, this] {
       cluster_.Trace("FAULT deposed_leader at node {}: phase={}", leader, static_cast<int>(phase));
       cluster_.SetMessageFilter([=](const Envelope& envelope) {

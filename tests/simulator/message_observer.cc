@@ -7,19 +7,6 @@
 #include "raft/members.h"
 
 namespace spantree::sim {
-namespace {
-
-// No request may make linearizable reads wait for an epoch that is not committed.
-void CheckReadIndex(const wire::Message& message) {
-  if (message.stamp().protocol_version() < kProtocolVersion7) return;
-  const wire::LogBounds& bounds = message.log().bounds();
-  SPANTREE_CHECK(bounds.observable_version() <=
-                     std::max(bounds.last_epoch_version(), GetGapEnd(bounds.lost_versions()).value),
-                 "observable_version={} is above last_epoch_version={}",
-                 bounds.observable_version(), bounds.last_epoch_version());
-}
-
-}  // namespace
 
 std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelope) {
   const wire::Message& message = envelope.message;
@@ -105,6 +92,22 @@ void MessageObserver::CheckDeltaInputs(const wire::RaftMessage& message,
   SPANTREE_CHECK(input_index <= message.append_request().commit_index(),
                  "the delta of epoch={} in term={} covers the uncommitted index={}", header.epoch,
                  header.term, input_index);
+}
+
+// No request may make linearizable reads wait for an epoch that is not committed. A leader whose
+// log has no map yet does not know the protocol version, so it starts at the end of its log.
+void MessageObserver::CheckReadIndex(const wire::Message& message) {
+  if (!message.log().has_bounds()) return;
+  const wire::LogBounds& bounds = message.log().bounds();
+  if (!has_logged_map_)
+    founding_read_index_ = std::max(founding_read_index_, bounds.observable_version());
+  has_logged_map_ |= bounds.placement_revision() > 0;
+  if (message.stamp().protocol_version() < kProtocolVersion7) return;
+  SPANTREE_CHECK(bounds.observable_version() <=
+                     std::max({bounds.last_epoch_version(), GetGapEnd(bounds.lost_versions()).value,
+                               founding_read_index_}),
+                 "observable_version={} is above last_epoch_version={}",
+                 bounds.observable_version(), bounds.last_epoch_version());
 }
 
 void MessageObserver::ObservePlacement(const wire::Placement& placement) {

@@ -43,6 +43,7 @@ class MessageObserver {
   };
 
   void ObserveEntry(const wire::LogEntry& entry);
+  void CheckReadIndex(const wire::Message& message);
   void CheckDeltaInputs(const wire::RaftMessage& message, const wire::LogEntry& entry);
   // Returns false if `update` refers to a chunk that no message has carried yet.
   bool AddRecord(const wire::UpdateRecord& update, std::vector<UpdateRecord>& records);
@@ -54,6 +55,8 @@ class MessageObserver {
   LogPosition log_members_position_;
   wire::LogMembers committed_log_members_;
   bool has_had_sole_voter_ = false;
+  bool has_logged_map_ = false;
+  uint64_t founding_read_index_ = 0;  // The highest up to the first reply after the first map.
   std::set<SessionId> evicted_sessions_;
   std::set<int> unreplicated_indexes_;  // Of slots with one replica since the last recovery.
   uint64_t placement_revision_ = 0;
