@@ -52,6 +52,19 @@ With an incarnation one term later (`ADOPTS_ONLY_STORED_INCARNATIONS=0`) it lose
 
 **Cost.** The handover can take 9 s instead of 6 s. A member without a majority exits up to a second later.
 
+## Never deposited at a second reboot
+
+**Found by** the liveness mode, in 3 of its first 300 seeds. Release 0.2.0 has the same code.
+
+**Symptom.** A member rebooted while the others were a majority. After another member had failed, it rebooted again under the same leader, and deposited nothing.
+
+**Cause.** Until a new boot has responded, the leader repeats its verdict for the previous one. The new boot kept that permission until the end of the term.
+
+**Fix.** Only a member that is stopping accepts a verdict.
+
+A fourth seed showed a mistake in the fix of the orderly stop. Only the leader heard that a stopped member had returned, so a later leader still counted that member as present after it had died.
+A restarted member now tells every voter once. If that message is lost, the notice expires after its 60 s.
+
 ## Tests
 
 `token_handover_test.cc`, `resume_token_test.cc`, `tests/regression/test_storing_majority.py` (also beside release 0.2.0), and the [liveness mode](liveness-simulation.md).

@@ -101,9 +101,11 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
 std::string Replica::DescribeWait() const {
   std::string reason = log_comparison_.GetConflict();
   if (reason.empty()) reason = history_guard_.DescribeWait(raft_);
-  if (!is_disk_full_) return reason;
-  return fmt::format("the disk of {} is full, so its log cannot store a vote: free space on it{}{}",
+  if (!is_disk_full_ && !is_disk_stalled_) return reason;
+  return fmt::format("the disk of {} is {}, so its log cannot store a vote: {}{}{}",
                      context_.authority.DescribeNodes(std::array{runtime_.GetAddress().node}),
+                     is_disk_full_ ? "full" : "stalled",
+                     is_disk_full_ ? "free space on it" : "repair or replace it",
                      reason.empty() ? "" : "; ", reason);
 }
 

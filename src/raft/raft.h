@@ -256,6 +256,7 @@ class Raft {
 
   // raft_handover.cc
   void SendExitNotices();
+  void SendBootNotices();
   void RecordExitNotice(NodeId sender, const wire::RaftMessage& message);
   bool IsInOrderlyStop(NodeId node) const;
   void AddExitVerdict(NodeId follower, const Progress& progress, wire::AppendRequest& request);
@@ -314,6 +315,7 @@ class Raft {
   TokenHolder token_holder_;
   std::optional<Deposit> deposit_;
   std::map<NodeId, ExitNotice> exit_notices_;
+  bool needs_boot_notice_ = log_.GetLastIndex() > 0;  // An earlier boot has used this disk.
   bool may_deposit_token_ = false;
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;

@@ -10,6 +10,7 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
                  "term={} has two leaders: sender={} known_leader={}", term(), leader, *leader_);
   if (role_ != RaftRole::kFollower) BecomeFollower();
   leader_ = leader;
+  if (std::exchange(needs_boot_notice_, false)) SendBootNotices();
   RecordLeaderContact();
 
   if (request.has_snapshot()) {

@@ -37,6 +37,13 @@ void Raft::SendExitNotices() {
   }
 }
 
+// Any message cancels the exit notice of an earlier boot, but followers exchange none otherwise.
+void Raft::SendBootNotices() {
+  for (const NodeId voter : GetMembers().voters()) {
+    if (voter != config_.self && voter != leader_) AddMessage(voter).set_term(0);
+  }
+}
+
 void Raft::RecordExitNotice(NodeId sender, const wire::RaftMessage& message) {
   const auto notice = exit_notices_.find(sender);
   const wire::AppendResponse& response = message.append_response();
@@ -89,7 +96,8 @@ void Raft::AddExitVerdict(NodeId follower, const Progress& progress, wire::Appen
 }
 
 void Raft::HandleExitVerdict(NodeId leader, const wire::AppendRequest& request) {
-  follower_.is_exit_permitted |= request.permits_exit();
+  // Until this boot has responded, the leader repeats its verdict for the previous one.
+  follower_.is_exit_permitted |= is_stopping_ && request.permits_exit();
   if (!may_deposit_token_ || request.deposit_ticket() == 0 || follower_.is_exit_permitted) return;
   const std::optional<ResumeToken> token = GetHostTokens().own_token;
   if (!token) return;

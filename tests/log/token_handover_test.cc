@@ -142,6 +142,24 @@ TEST_F(TokenHandoverTest, MemberThatReturnedAfterItsExitCountsAsFailed) {
   DepositToken();
 }
 
+TEST_F(TokenHandoverTest, LaterLeaderKnowsOfTheReturnAfterAnExit) {
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.RestartProcess(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  ASSERT_TRUE(group.Elect(kB, {kA, kB}));
+  group.SetStopping(kA);
+  RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
+}
+
+TEST_F(TokenHandoverTest, VerdictForThePreviousBootPermitsNoExit) {
+  group.SetStopping(kB);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.Restart(kB);
+  group.RunTicks({kA, kB, kC}, 3);
+  DepositToken();
+}
+
 TEST_F(TokenHandoverTest, MemberThatStopsDuringAnElectionWaitsForItsWinner) {
   group.RestartProcess(kA);
   group.RunTicks({kB}, 7);

@@ -90,6 +90,20 @@ def test_write_is_refused_if_a_rejoining_member_waits_for_a_hung_disk(make_clust
     assert_accepts_writes(cluster, leader)
 
 
+def test_error_names_a_hung_disk_that_the_election_needs(make_cluster, tmp_path):
+    cluster, leader, (hung_node, follower) = start_cluster(make_cluster, tmp_path, 3)
+    stall_log_disk(cluster, tmp_path, hung_node, leader)
+    cluster.kill_nodes([leader, follower])
+    wait_for_result(
+        lambda: "is stalled, so its log cannot store a vote"
+        in str(cluster.send_updates(hung_node, make_put(3, 3, 4, 1))),
+        "the error of a write names the stalled disk",
+    )
+    cluster.start_nodes([leader, follower])
+    (tmp_path / f"hang-{hung_node}").unlink()
+    assert_accepts_writes(cluster, leader)
+
+
 @pytest.mark.parametrize("node_count, leader_index", [(3, 0), (3, 2), (5, 1), (5, 4)])
 def test_majority_without_the_last_node_serves_after_an_orderly_stop(
     make_cluster, tmp_path, node_count, leader_index
