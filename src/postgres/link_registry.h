@@ -74,7 +74,8 @@ class LinkRegistry {
   const SourceTable& table_;
   uint64_t copy_number_;
   Outbox& outbox_;
-  boost::unordered_flat_map<uint64_t, Row> rows_;  // Those that the current changes affect.
+  boost::unordered_flat_map<uint64_t, Row, ClientIdHash>
+      rows_;  // Those that the current changes affect.
   // Rows whose key belongs to another row, by link id and RowChange::new_identity. One of them
   // becomes the link when that row is removed.
   std::multimap<std::pair<uint64_t, uint64_t>, NewRow> duplicate_rows_;

@@ -81,7 +81,7 @@ void Outbox::SendLastTransaction() {
 // Keeps a transaction atomic that changes few links many times, such as a TRUNCATE and a reload.
 void Outbox::RemoveOverwrittenUpdates() {
   if (inserted_chunk_count_ > 0) return;
-  boost::unordered_flat_set<uint64_t> link_ids;
+  boost::unordered_flat_set<uint64_t, ClientIdHash> link_ids;
   std::vector<Update> last_updates;
   for (const Update& update : std::views::reverse(updates_)) {
     if (link_ids.insert(update.link.id.value).second) last_updates.push_back(update);

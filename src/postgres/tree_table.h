@@ -15,7 +15,7 @@ struct TreeVersion {
 };
 
 // The new value of each changed link, by id; nullopt if it has left the tree.
-using TreeLinkChanges = boost::unordered_flat_map<uint64_t, std::optional<Link>>;
+using TreeLinkChanges = boost::unordered_flat_map<uint64_t, std::optional<Link>, ClientIdHash>;
 
 class TreeTable {
  public:
