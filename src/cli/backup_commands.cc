@@ -1,6 +1,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "backup/backup.h"
+#include "cli/availability.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 
@@ -36,9 +37,10 @@ void RunRestore(ClientCommand& command, const RestoreFlags& flags) {
     progress.ReportRows(
         row_count, static_cast<double>(row_count) / static_cast<double>(backup.update_count()));
   };
-  PrintObject(
-      command,
-      serialize(RestoreBackup(command.options(), backup, base_version, report_progress)) + '\n');
+  const boost::json::object tree =
+      RestoreBackup(command.options(), backup, base_version, report_progress);
+  WaitUntilAvailable(command);
+  PrintObject(command, serialize(tree) + '\n');
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "cli/file_import.h"
 
 #include <boost/json.hpp>
-#include <thread>
 
+#include "cli/availability.h"
 #include "cli/import_job.h"
 #include "cli/import_session.h"
 #include "cli/import_signals.h"
@@ -19,7 +19,6 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMaxParserThreadCount = 4;
-constexpr auto kStatusInterval = std::chrono::milliseconds(20);
 constexpr uint64_t kRowsPerSkip = 4096;
 constexpr std::string_view kUnknownRetentionText =
     "it is unknown whether the cluster still has the acknowledged rows: it does, unless it was "
@@ -320,22 +319,10 @@ class FileImport {
                        report_.unknown_row_count > 0 ? ", which may apply those rows twice" : "");
   }
 
-  // A bulk run is visible before the slots have reloaded, and no write is accepted until then.
-  void WaitUntilAvailable() {
-    const auto deadline = std::chrono::steady_clock::now() + command_.options().retry_timeout;
-    while (!command_.SendRequest("GET", "/v1/status?detail=node").at("available").as_bool()) {
-      if (std::chrono::steady_clock::now() > deadline) {
-        throw std::runtime_error(
-            "the cluster did not become available within --timeout; see spantree status");
-      }
-      std::this_thread::sleep_for(kStatusInterval);
-    }
-  }
-
   void PrintVisibleResult() {
     if (!report_.versions && skipped_row_count_ > 0) command_.AwaitStoredVersion();
     const QueryResults results = command_.AnswerQuery(TotalQuery{});
-    if (has_requested_bulk_run_) WaitUntilAvailable();
+    if (has_requested_bulk_run_) WaitUntilAvailable(command_);
     const auto& summary = std::get<TreeSummary>(results.results.at(0));
     boost::json::object object = {{"row_count", report_.stored_row_count}};
     if (skipped_row_count_ > 0) object["skipped_row_count"] = skipped_row_count_;
