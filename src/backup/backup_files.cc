@@ -67,6 +67,8 @@ void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
   if (!manifest.sources.empty()) fields.emplace("sources", FormatSources(manifest.sources));
   fields.emplace("protocol_version", manifest.protocol_version);
   if (manifest.cluster_id != 0) fields.emplace("cluster_id", std::to_string(manifest.cluster_id));
+  if (const uint64_t offset = manifest.lost_versions.clock_offset())
+    fields.emplace("clock_offset", offset);
   fields.emplace("checksum", ComputeFieldsChecksum(fields));
   ReplaceFile(files, kManifestName, serialize(fields) + '\n');
 }
@@ -106,6 +108,8 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
       manifest.cluster_id = std::stoull(cluster_id->as_string().c_str());
     if (lost_versions != nullptr)
       manifest.lost_versions = ParseLostVersions(lost_versions->as_array());
+    if (const boost::json::value* offset = fields.if_contains("clock_offset"))
+      manifest.lost_versions.set_clock_offset(offset->to_number<uint64_t>());
   } catch (const std::exception& cause) {
     throw CorruptionError(fmt::format("{} has a missing or invalid field: {}", path, cause.what()));
   }

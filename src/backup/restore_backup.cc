@@ -25,7 +25,16 @@ void CheckTargetProtocol(BackupClient& client, uint32_t backup_version) {
                   backup_version, client.protocol_version()));
 }
 
-wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Version base_version) {
+// The backup's cluster may still assign versions, so the result is at least its offset.
+uint64_t ComputeClockOffset(const BackupManifest& manifest, Version base_version,
+                            int64_t unix_time_ms) {
+  const uint64_t offset = manifest.lost_versions.clock_offset();
+  const Version clock_version = GetClockVersion(unix_time_ms, offset);
+  return offset + (std::max(base_version, clock_version) - clock_version);
+}
+
+wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Version base_version,
+                           uint64_t clock_offset) {
   const SessionId session(
       std::stoull(client.FetchObject("POST", "/v1/sessions").at("session").as_string().c_str()));
   client.client().UseOnlySession(session);
@@ -39,6 +48,7 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   *restore.mutable_lost_versions() = backup.manifest().lost_versions;
   AddLostVersions(*restore.mutable_lost_versions(), backup.manifest().GetVersion(), base_version);
   restore.mutable_lost_versions()->set_origin_cluster_id(backup.manifest().cluster_id);
+  restore.mutable_lost_versions()->set_clock_offset(clock_offset);
   for (const SourceState& source : backup.manifest().sources) {
     *restore.add_sources() = EncodeSource(source);
   }
@@ -112,23 +122,26 @@ Version ChooseBaseVersion(const BackupManifest& manifest, int64_t unix_time_ms) 
                     unix_time_ms));
   }
   return std::max(
-      Version(kVersionsPerMillisecond * (unix_time_ms - kOriginUnixTimeMs)),
+      GetClockVersion(unix_time_ms, manifest.lost_versions.clock_offset()),
       manifest.GetVersion() + kVersionsPerMillisecond * (unix_time_ms - manifest.unix_time_ms));
 }
 
 boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& backup,
                                   std::optional<Version> requested_base_version,
                                   const ProgressCallback& on_progress) {
+  const int64_t unix_time_ms = GetUnixTimeMs();
   const Version base_version = requested_base_version
                                    ? *requested_base_version
-                                   : ChooseBaseVersion(backup.manifest(), GetUnixTimeMs());
+                                   : ChooseBaseVersion(backup.manifest(), unix_time_ms);
   if (base_version <= backup.manifest().GetVersion()) {
     throw std::runtime_error(fmt::format("base_version={} is not above the backup's version {}",
                                          base_version, backup.manifest().GetVersion()));
   }
   BackupClient client(options);
   CheckTargetProtocol(client, backup.manifest().protocol_version);
-  const wire::Restore restore = StartRestore(client, backup, base_version);
+  const wire::Restore restore =
+      StartRestore(client, backup, base_version,
+                   ComputeClockOffset(backup.manifest(), base_version, unix_time_ms));
   const SessionRenewer renewer(options, SessionId(restore.session()));
   if (requested_base_version && Version(restore.base_version()) < base_version) {
     throw std::runtime_error(

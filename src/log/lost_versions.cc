@@ -7,7 +7,7 @@
 namespace spantree {
 
 LostVersions::LostVersions(const wire::LostVersions& encoded)
-    : origin_cluster_id_(encoded.origin_cluster_id()) {
+    : origin_cluster_id_(encoded.origin_cluster_id()), clock_offset_(encoded.clock_offset()) {
   for (const wire::VersionRange& range : encoded.ranges()) {
     ranges_.at(range_count_++) = {Version(range.first()), Version(range.last())};
   }

@@ -24,8 +24,9 @@ class LostVersions {
   wire::LostVersions EncodeRanges() const;
   // Fails with HISTORY_TRUNCATED if `version` is lost.
   std::optional<Error> CheckVersion(Version version) const;
-  // As in wire::LostVersions. EncodeRanges omits it.
+  // As in wire::LostVersions. EncodeRanges omits these.
   uint64_t origin_cluster_id() const { return origin_cluster_id_; }
+  uint64_t clock_offset() const { return clock_offset_; }
 
  private:
   struct Range {
@@ -36,6 +37,7 @@ class LostVersions {
   std::array<Range, kMaxRangeCount> ranges_;
   size_t range_count_ = 0;
   uint64_t origin_cluster_id_ = 0;
+  uint64_t clock_offset_ = 0;
 };
 
 // Adds the versions above `backup_version` and below `base_version`. Beyond kMaxRangeCount it

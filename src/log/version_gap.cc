@@ -8,14 +8,19 @@
 namespace spantree {
 namespace {
 
-// If the clock is wrong, or the versions are ahead of it. 50,000 updates per second need 8 months.
+// If the clock is wrong, or the versions are ahead of it by an unknown offset. 50,000 updates per
+// second need 8 months.
 constexpr uint64_t kSkippedCountWithoutClock = uint64_t{1} << 40;
 
 }  // namespace
 
-Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms) {
-  const Version clock_version(kVersionsPerMillisecond *
-                              std::max<int64_t>(unix_time_ms - kOriginUnixTimeMs, 0));
+Version GetClockVersion(int64_t unix_time_ms, uint64_t clock_offset) {
+  return Version(clock_offset +
+                 kVersionsPerMillisecond * std::max<int64_t>(unix_time_ms - kOriginUnixTimeMs, 0));
+}
+
+Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms, uint64_t clock_offset) {
+  const Version clock_version = GetClockVersion(unix_time_ms, clock_offset);
   const bool is_usable = clock_version > max_seen_version && clock_version.value <= kMaxBaseVersion;
   return is_usable ? clock_version : max_seen_version + kSkippedCountWithoutClock;
 }

@@ -14,9 +14,12 @@ struct LogBounds;
 inline constexpr int64_t kVersionsPerMillisecond = 4000;
 inline constexpr int64_t kOriginUnixTimeMs = 1'767'225'600'000;
 
-// Returns the version after a gap: the base version of a restore at `unix_time_ms` if that is above
-// `max_seen_version`, and otherwise one far above `max_seen_version`.
-Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms);
+// Returns an upper bound of the versions at `unix_time_ms`. `clock_offset` is that of the cluster's
+// wire::LostVersions, so the bound also holds for every cluster that descends from the same state.
+Version GetClockVersion(int64_t unix_time_ms, uint64_t clock_offset);
+// Returns the version after a gap: GetClockVersion if that is above `max_seen_version`, and
+// otherwise one far above `max_seen_version`.
+Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms, uint64_t clock_offset = 0);
 // Raises the version of a command to `gap_end`.
 void SkipVersions(LogHeader& header, Version gap_end);
 

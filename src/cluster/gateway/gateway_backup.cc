@@ -24,6 +24,7 @@ void ReadLayout(ServiceContext& service, Callback<wire::BackupReply> callback) {
     layout.set_truncated_version(bounds.truncated_version.value);
     layout.set_forced_recovery_count(bounds.forced_recovery_count);
     *layout.mutable_lost_versions() = bounds.lost_versions.EncodeRanges();
+    layout.mutable_lost_versions()->set_clock_offset(bounds.lost_versions.clock_offset());
     *layout.mutable_slots() = service.placement().slots();
     layout.set_founding_slot_count(service.placement().founding_slot_count());
   };
