@@ -16,6 +16,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kFormatVersion = 1;
+// Of a plan with a catalog_version, which release 0.2.0 would apply wrongly.
+constexpr int kCheckpointBaseFormatVersion = 2;
 constexpr std::string_view kSummaryType = "directory summary";
 constexpr std::string_view kPlanType = "recovery plan";
 
@@ -23,9 +25,9 @@ std::string FormatChecksum(std::string_view bytes) {
   return fmt::format("{:016x}", ComputeChecksum(bytes));
 }
 
-std::string EncodeLine(std::string_view type, const std::string& bytes) {
+std::string EncodeLine(std::string_view type, const std::string& bytes, int format_version) {
   return json::serialize(json::object{{"type", type},
-                                      {"format_version", kFormatVersion},
+                                      {"format_version", format_version},
                                       {"checksum", FormatChecksum(bytes)},
                                       {"data", boost::algorithm::hex_lower(bytes)}}) +
          '\n';
@@ -36,9 +38,11 @@ std::string DecodeLine(std::string_view type, const std::string& line) try {
   if (const std::string_view actual_type = record.at("type").as_string(); actual_type != type) {
     throw InputError(fmt::format("it is a {}", actual_type));
   }
-  if (const json::value& version = record.at("format_version"); version != kFormatVersion) {
-    throw InputError(fmt::format("it has format version {}, but this program reads version {}",
-                                 json::serialize(version), kFormatVersion));
+  if (const json::value& version = record.at("format_version");
+      version != kFormatVersion && version != kCheckpointBaseFormatVersion) {
+    throw InputError(
+        fmt::format("it has format version {}, but this program reads up to version {}",
+                    json::serialize(version), kCheckpointBaseFormatVersion));
   }
   std::string bytes = boost::algorithm::unhex(json::value_to<std::string>(record.at("data")));
   if (record.at("checksum").as_string() != FormatChecksum(bytes)) {
@@ -76,7 +80,8 @@ std::string DescribeSurvivor(const wire::RecoveryPlan& plan,
                              const wire::RecoveryPlan::Survivor& survivor) {
   const wire::NodeInfo& node = *FindNode(plan.placement(), survivor.node());
   std::string text = "  " + FormatNode(node);
-  if (node.id() == plan.source_node()) text += "; the cluster continues its log";
+  if (node.id() == plan.source_node() && !plan.has_catalog_version())
+    text += "; the cluster continues its log";
   if (survivor.has_corrupt_log()) text += "; its log is damaged, and is read up to the damage";
   if (survivor.has_seen_lost_entries()) {
     text +=
@@ -84,6 +89,8 @@ std::string DescribeSurvivor(const wire::RecoveryPlan& plan,
         "whatever their versions";
   }
   if (survivor.renames_log()) text += "; its log files are renamed to *.diverged";
+  if (survivor.is_reactivated())
+    text += "; its drain or removal is cancelled, as too few nodes remain";
   if (survivor.has_new_roles()) text += "; its roles become " + FormatRoles(GetRoles(node));
   return text + '\n';
 }
@@ -94,6 +101,7 @@ std::string DescribeLossEvidence(const wire::RecoveryPlan& plan) {
     return fmt::format("WRITES WILL BE LOST: a survivor has seen version {}",
                        plan.max_seen_version());
   }
+  if (plan.has_catalog_version()) return "WRITES MAY BE LOST: no log reaches the checkpoints";
   if (std::ranges::any_of(plan.survivors(), &wire::RecoveryPlan::Survivor::has_seen_lost_entries)) {
     return "WRITES MAY BE LOST: a survivor has seen log entries that the continued log lacks";
   }
@@ -128,6 +136,15 @@ std::string DescribeKeptWrites(const wire::RecoveryPlan& plan) {
         "checkpoints may keep some. To keep the result of that recovery, continue the log of a "
         "node that took part in it, or restore a backup.",
         evidence, witness->node());
+  }
+  if (plan.has_catalog_version()) {
+    return fmt::format(
+        "The cluster continues the slot checkpoints, so the links of version {0} are kept.\n{1}. "
+        "Treat every write after version {0} as lost, even if it was acknowledged.\nSITE NAMES AND "
+        "OFFSETS ARE LOST: the site names, and the offsets of sources and imports, return to "
+        "version {2}. A site without its name is shown by its id until a write uses the name "
+        "again. A source or import repeats its later records.",
+        plan.kept_version(), evidence, plan.catalog_version());
   }
   std::string text = fmt::format(
       "The continued log's writes through version {0} are kept{2}.\n{1}. Treat every write after "
@@ -174,11 +191,12 @@ json::object FormatUnverifiedSlot(const UnverifiedSlot& slot) {
 }  // namespace
 
 std::string EncodeSummary(const wire::DirectorySummary& summary) {
-  return EncodeLine(kSummaryType, summary.SerializeAsString());
+  return EncodeLine(kSummaryType, summary.SerializeAsString(), kFormatVersion);
 }
 
 std::string EncodePlan(const wire::RecoveryPlan& plan) {
-  return EncodeLine(kPlanType, plan.SerializeAsString());
+  return EncodeLine(kPlanType, plan.SerializeAsString(),
+                    plan.has_catalog_version() ? kCheckpointBaseFormatVersion : kFormatVersion);
 }
 
 std::vector<wire::DirectorySummary> ReadSummaryFile(const std::filesystem::path& path) {

@@ -8,6 +8,7 @@
 #include "log/segment_store.h"
 #include "log/version_gap.h"
 #include "raft/members.h"
+#include "recovery/checkpoint_base.h"
 #include "recovery/recovery.h"
 
 namespace spantree {
@@ -42,16 +43,25 @@ void UpdateLog(FileSystem& files, const wire::PendingRecovery& recovery) {
     return SegmentStore(files, LogOptions().segment_bytes, {plan.history().cluster_id(), node});
   };
   FinishLogRenames(files);
-  if (recovery.survivor().renames_log() && create_store().ReadLog().GetLastHeader().index > 0) {
-    RenameDivergedLog(files);
+  if (recovery.survivor().renames_log()) {
+    const StoredLog log = create_store().ReadLog();
+    const bool is_replaced =
+        log.snapshot->last_header.index > 0 && log.snapshot->encoded == recovery.base_snapshot();
+    if (!is_replaced && (log.GetLastHeader().index > 0 || !log.corruption.empty()))
+      RenameDivergedLog(files);
   }
   SegmentStore store = create_store();
-  const EntryHeader last = store.Recover().GetLastHeader();
+  EntryHeader last = store.Recover().GetLastHeader();
   const LogPosition position = DecodePosition(plan.history().last_position());
   WriteBatch batch{.hard_state = HardState{.term = position.term, .has_joined = true},
                    .is_only_copy = true};
   const bool is_source = node == plan.source_node();
   if (is_source && last.term != position.term) {
+    if (plan.has_catalog_version()) {
+      batch.snapshot = DecodeSnapshot(recovery.base_snapshot());
+      batch.discards_entries = true;
+      last = batch.snapshot->last_header;
+    }
     const LogPosition base = DecodePosition(GetLastTimeline(plan.history()).base_position());
     if (last.GetPosition() != base) {
       throw IoError(
@@ -130,6 +140,8 @@ ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire:
       *std::ranges::find(plan.survivors(), node, &wire::RecoveryPlan::Survivor::node);
   if (summary.history().timelines().empty() && summary.log().history().timelines().empty())
     recovery.set_own_recovery_count(summary.log().history().first_release_recovery_count());
+  if (plan.has_catalog_version() && node == plan.source_node())
+    recovery.set_base_snapshot(CreateBaseSnapshot(directories.log, plan));
   WriteCheckpoint(directories.gateway, kRecoveryFileName, {},
                   [&](const BlockSink& sink) { sink(recovery.SerializeAsString()); });
   FinishRecovery(directories);

@@ -12,8 +12,8 @@
 #include "log/history_guard.h"
 #include "log/history_merge.h"
 #include "log/log_header.h"
-#include "log/log_state.h"
 #include "log/segment_store.h"
+#include "recovery/log_replay.h"
 #include "recovery/recovery.h"
 #include "upgrade/forced_recovery.h"
 
@@ -75,10 +75,7 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
   if (last.index == 0 && stored.corruption.empty()) return;
 
   const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
-  LogState state(log.snapshot());
-  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= last.index; ++index) {
-    state.Apply(log.GetEntry(index));
-  }
+  const LogState state = ReplayLogState(log);
   const wire::Placement& placement = state.placement();
   CheckLogCluster(placement, cluster_id);
   const auto get_history = [&, recovery_count = CountFirstReleaseRecoveries(log)](LogIndex index) {
@@ -97,6 +94,7 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
   result.set_last_version(last.version.value);
   result.set_last_epoch(last.epoch.value);
   result.set_last_epoch_version(last.epoch_version.value);
+  result.set_clock_offset(state.restore().lost_versions().clock_offset());
   if (state.truncated_version().value != state.restore().base_version()) {
     result.set_min_checkpoint_version(state.truncated_version().value);
   }

@@ -5,6 +5,7 @@
 #include "log/timeline_state.h"
 #include "log/version_gap.h"
 #include "raft/members.h"
+#include "recovery/checkpoint_base.h"
 #include "recovery/loss_evidence.h"
 #include "recovery/slot_verification.h"
 #include "recovery/survivor_map.h"
@@ -78,14 +79,27 @@ const wire::DirectorySummary& SelectSource(const Survivors& survivors,
             : "no survivor has a readable log; add the directory of a log member, or restore a "
               "backup into a new cluster");
   }
-  const wire::DirectorySummary& source = *std::ranges::max(candidates, {}, [](const auto* each) {
+  return *std::ranges::max(candidates, {}, [](const auto* each) {
     const wire::History& history = each->log().history();
     return std::tuple(GetLastTimeline(history).forced_count(),
                       history.first_release_recovery_count(),
                       DecodePosition(history.last_position()), each->log_corruption().empty());
   });
-  if (!source_node) CheckSourceIsUnambiguous(source, survivors);
-  return source;
+}
+
+// Replaces the log of `source` if a damaged log is the reason that it ends before the checkpoints.
+// An intact log that is merely behind has a catalog that matches its links, so it is continued.
+void ContinueLaterCheckpoints(wire::DirectorySummary& source, const Survivors& survivors,
+                              const RecoveryOptions& options, wire::RecoveryPlan& plan) {
+  if (std::ranges::all_of(survivors | std::views::values,
+                          [](const auto* each) { return each->log_corruption().empty(); })) {
+    return;
+  }
+  const bool is_chosen = options.source_node && source.log().history().last_position().index() > 0;
+  auto base = is_chosen ? std::nullopt : FindCheckpointBase(source, survivors);
+  if (!base) return CheckLogReachesCheckpoints(source, survivors, is_chosen);
+  plan.set_catalog_version(source.log().last_version());
+  *source.mutable_log() = *std::move(base);
 }
 
 // Returns the history of `log` and the recovery entry.
@@ -104,9 +118,10 @@ wire::History CreateHistory(const wire::StoredLogSummary& log, const Survivors& 
   timeline.set_base_epoch_version(log.last_epoch_version());
   timeline.set_start_unix_time_ms(options.unix_time_ms);
   AppendTimeline(history, timeline);
+  const uint64_t max_term = std::max(FindMaximum(survivors, &wire::DirectorySummary::max_term),
+                                     history.last_position().term());
   *history.mutable_last_position() =
-      EncodePosition({FindMaximum(survivors, &wire::DirectorySummary::max_term) + 1,
-                      history.last_position().index() + 1});
+      EncodePosition({max_term + 1, history.last_position().index() + 1});
   history.set_first_release_recovery_count(FindMaximum(
       survivors, [](const auto* each) { return FindMaxFirstReleaseRecoveryCount(*each); }));
   return history;
@@ -183,37 +198,45 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
                                 const RecoveryOptions& options) {
   SPANTREE_CHECK(options.generation_id != 0, "summary_count={}", summaries.size());
   const Survivors survivors = IndexSummaries(summaries);
-  const wire::DirectorySummary& source = SelectSource(survivors, options.source_node);
-  const wire::StoredLogSummary& log = source.log();
+  wire::DirectorySummary source = SelectSource(survivors, options.source_node);
   wire::RecoveryPlan plan;
+  ContinueLaterCheckpoints(source, survivors, options, plan);
+  if (!options.source_node) CheckSourceIsUnambiguous(source, survivors);
+  const wire::StoredLogSummary& log = source.log();
   plan.set_generation_id(options.generation_id);
   plan.set_source_node(source.node().id());
   *plan.mutable_history() = CreateHistory(log, survivors, options);
   RecordLostNodes(log.placement(), survivors, plan);
   plan.set_committed_version(log.committed_version());
   if (MayHaveForeignDelta(log, survivors, options, plan)) DistrustLastDelta(log, plan);
-  VerifySlotCheckpoints(source, survivors, plan);
-  PlanMap(log.placement(), survivors, options, plan);
+  PlanMap(AssignSlotCheckpoints(source, survivors, plan), survivors, options, plan);
   plan.set_has_only_new_addresses(std::ranges::all_of(
       plan.placement().nodes(),
       [&](const auto& node) { return !FindNodeByAddress(log.placement(), node.address()); }));
   plan.set_kept_version(log.last_version());
   plan.set_max_seen_version(FindMaximum(survivors, &wire::DirectorySummary::max_version));
+  const uint64_t clock_offset =
+      FindMaximum(survivors, [](const auto* each) { return each->log().clock_offset(); });
   plan.set_first_version(
-      ChooseGapEnd(Version(plan.max_seen_version()), options.unix_time_ms).value);
+      ChooseGapEnd(Version(plan.max_seen_version()), options.unix_time_ms, clock_offset).value);
   for (const auto& [node, summary] : survivors) {
     wire::RecoveryPlan::Survivor& survivor = *plan.add_survivors();
     survivor.set_node(node);
     survivor.set_summary_checksum(ComputeChecksum(summary->SerializeAsString()));
-    survivor.set_renames_log(
-        summary != &source && summary->has_log() &&
-        (options.source_node || !IsPrefixOfSource(summary->log().history(), log.history())));
+    const bool may_contradict_source =
+        node != plan.source_node() &&
+        (options.source_node || !IsPrefixOfSource(summary->log().history(), log.history()));
+    survivor.set_renames_log(summary->has_log() &&
+                             (may_contradict_source || plan.has_catalog_version()));
     survivor.set_has_corrupt_log(!summary->log_corruption().empty());
     survivor.set_has_seen_lost_entries(HasSeenLostEntries(*summary, log));
     survivor.set_has_seen_discarding_recovery(HasSeenDiscardingRecovery(*summary, log));
-    const wire::NodeInfo* previous = FindNode(log.placement(), node);
-    survivor.set_has_new_roles(GetRoles(*FindNode(plan.placement(), node)) !=
-                               GetRoles(previous != nullptr ? *previous : summary->node()));
+    const wire::NodeInfo* listed = FindNode(log.placement(), node);
+    const wire::NodeInfo& previous = listed != nullptr ? *listed : summary->node();
+    const wire::NodeInfo& next = *FindNode(plan.placement(), node);
+    survivor.set_has_new_roles(GetRoles(next) != GetRoles(previous));
+    survivor.set_is_reactivated(next.state() == wire::NodeInfo::ACTIVE &&
+                                previous.state() != wire::NodeInfo::ACTIVE);
   }
   return plan;
 }

@@ -6,10 +6,13 @@
 
 namespace spantree {
 
+// Returns the map of `source`, in which each slot has a replica on a survivor that can load it. The
+// slot count differs if only the checkpoints of another count are complete.
+//
 // Sets the `unverified_slots` of `plan`, which must have its history. Throws InputError if a slot
 // has no checkpoint that the log of `source` continues, or only ones whose nodes are known to have
 // missed a forced recovery of release 0.1.0.
-void VerifySlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
-                           wire::RecoveryPlan& plan);
+wire::Placement AssignSlotCheckpoints(const wire::DirectorySummary& source,
+                                      const Survivors& survivors, wire::RecoveryPlan& plan);
 
 }  // namespace spantree

@@ -43,6 +43,42 @@ void CheckAddresses(const wire::Placement& placement) {
   }
 }
 
+void ActivateRole(wire::NodeInfo& node, bool NodeRoles::* role) {
+  NodeRoles roles = GetRoles(node);
+  roles.*role = true;
+  SetRoles(node, roles);
+  node.set_state(wire::NodeInfo::ACTIVE);
+}
+
+// A node that is to lose `role`, by a drain, a removal or new roles, does so only once other nodes
+// have all replicas of `replicas`. It keeps the role if too few can take it.
+void CancelInfeasibleHandovers(wire::Placement& placement, bool NodeRoles::* role,
+                               const wire::ReplicaSet& replicas) {
+  const auto is_candidate = [&](const wire::NodeInfo& node) {
+    return node.state() == wire::NodeInfo::ACTIVE &&
+           (!node.has_fixed_roles() || GetRoles(node).*role);
+  };
+  const size_t required_count = std::clamp<size_t>(replicas.home_nodes_size(), 1, kReplicaCount);
+  size_t candidate_count = std::ranges::count_if(placement.nodes(), is_candidate);
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    if (candidate_count >= required_count) return;
+    const bool is_holder = std::ranges::count(replicas.nodes(), node.id()) > 0 ||
+                           std::ranges::count(replicas.home_nodes(), node.id()) > 0;
+    if (!is_holder || is_candidate(node)) continue;
+    ActivateRole(node, role);
+    ++candidate_count;
+  }
+}
+
+void CancelInfeasibleHandovers(wire::Placement& placement) {
+  wire::ReplicaSet voters;
+  *voters.mutable_home_nodes() = placement.log_members().voters();
+  CancelInfeasibleHandovers(placement, &NodeRoles::log, voters);
+  CancelInfeasibleHandovers(placement, &NodeRoles::forest, placement.forest());
+  for (const wire::ReplicaSet& replicas : placement.slots())
+    CancelInfeasibleHandovers(placement, &NodeRoles::shard, replicas);
+}
+
 void AssignMissingRoles(wire::Placement& placement) {
   for (const RoleName& role : kRoleNames) {
     if (!FindNodes(placement, role.member).empty()) continue;
@@ -51,10 +87,7 @@ void AssignMissingRoles(wire::Placement& placement) {
           return std::tuple(each.state() == wire::NodeInfo::ACTIVE, !each.has_fixed_roles(),
                             each.memory_bytes());
         });
-    NodeRoles roles = GetRoles(node);
-    roles.*role.member = true;
-    SetRoles(node, roles);
-    node.set_state(wire::NodeInfo::ACTIVE);
+    ActivateRole(node, role.member);
   }
 }
 
@@ -100,6 +133,7 @@ wire::Placement CreateSurvivorMap(const wire::Placement& previous, const Survivo
   placement.clear_retired_slots();
   ChangeAddresses(placement, new_addresses);
   CheckAddresses(placement);
+  CancelInfeasibleHandovers(placement);
   AssignMissingRoles(placement);
   RemoveLostReplicas(*placement.mutable_forest(), survivors,
                      FindNodes(placement, &NodeRoles::forest).front());

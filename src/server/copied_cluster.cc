@@ -112,7 +112,7 @@ void StorePlanIfNeeded(const path& directory, uint16_t base_port, ClusterIdentit
   const bool has_lost_entries =
       !is_copy &&
       std::ranges::any_of(plan.survivors(), &wire::RecoveryPlan::Survivor::has_seen_lost_entries);
-  if (has_lost_entries || HasLostLogMajority(plan)) {
+  if (has_lost_entries || HasLostLogMajority(plan) || plan.has_catalog_version()) {
     throw InputError(fmt::format(
         "{} {}, and its logs are damaged, outdated or absent, so its recovery could lose "
         "acknowledged writes. "

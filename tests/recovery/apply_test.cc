@@ -87,6 +87,24 @@ TEST_F(ApplyTest, PowerLossAtEachStepOfTheRepairOfCorruptLogs) {
   EXPECT_TRUE(cluster.ReadBounds().value().lost_versions.CheckVersion(Version(2)));
 }
 
+TEST_F(ApplyTest, PowerLossAtEachStepOfTheReplacementOfALogByCheckpoints) {
+  StopWithOutdatedNode();
+  for (const int slot_index : {0, 1, 2}) {
+    WriteCheckpoint(
+        *GetDisk(1).OpenDirectory(ServiceKind::kShard),
+        fmt::format("slot-{}.checkpoint", slot_index), {Epoch(0), Version(2)},
+        [](const BlockSink&) {}, cluster.ReadSummary(1).history());
+  }
+  CorruptWrite(1, 2);
+  const wire::RecoveryPlan plan = cluster.MakePlan({0, 1});
+  for (const NodeId node : {0, 1}) CheckPowerLosses(node, plan);
+  ASSERT_TRUE(StartNodes({0, 1}));
+  const LogBounds bounds = cluster.ReadBounds().value();
+  EXPECT_EQ(bounds.truncated_version, Version(2));
+  EXPECT_FALSE(bounds.lost_versions.CheckVersion(Version(2)));
+  EXPECT_TRUE(bounds.lost_versions.CheckVersion(Version(3)));
+}
+
 TEST_F(ApplyTest, PowerLossAtEachStepKeepsTheFilesThatTheSourceLacks) {
   StopWithOutdatedNode();
   for (const NodeId node : {0, 1}) WriteForestCheckpoint(node, cluster.ReadSummary(node).history());

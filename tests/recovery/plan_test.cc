@@ -69,7 +69,9 @@ TEST_F(PlanTest, ReportsTheLossThatACorruptLogOrACheckpointShows) {
   StopWithOutdatedNode();
   WriteSlotCheckpoint(1, /*slot_index=*/1, /*version=*/2);
   CorruptWrite(1, 2);
-  const wire::RecoveryPlan plan = cluster.MakePlan({0, 1});
+  EXPECT_THAT([&] { cluster.MakePlan({0, 1}); },
+              IsRefusedWith("discard the later checkpoints with --source-node"));
+  const wire::RecoveryPlan plan = cluster.MakePlan({0, 1}, {.source_node = 0});
   EXPECT_EQ(plan.kept_version(), 1);
   EXPECT_EQ(plan.max_seen_version(), 2);
   EXPECT_THAT(plan.lost_voters(), ElementsAre(1, 2));
@@ -100,6 +102,56 @@ TEST_F(PlanTest, TruncatedLogNeedsAnIntactCheckpointThatItContinuesForEachSlot) 
   EXPECT_NO_THROW(make_plan());
   RenameDivergedFile(*files, name);
   EXPECT_NO_THROW(make_plan());
+}
+
+TEST_F(PlanTest, LogWithoutAReadableEntryNeedsCheckpointsOfOneVersion) {
+  StopWithOutdatedNode();
+  for (const uint32_t slot_index : {0, 1}) WriteSlotCheckpoint(1, slot_index, /*version=*/2);
+  WriteSlotCheckpoint(1, /*slot_index=*/2, /*version=*/1);
+  WriteSlotCheckpoint(2, /*slot_index=*/2, /*version=*/2);
+  for (const NodeId node : {1, 2})
+    GetDisk(node).FlipBit(ServiceKind::kLog, GetSegmentName(1), /*byte_offset=*/0);
+  EXPECT_THAT([&] { cluster.MakePlan({1}); }, IsRefusedWith("has no readable entry"));
+  EXPECT_THAT([&] { cluster.MakePlan({1}, {.source_node = 1}); },
+              IsRefusedWith("has no readable entry"));
+  const wire::RecoveryPlan plan = cluster.MakePlan({1, 2});
+  EXPECT_EQ(plan.kept_version(), 2);
+  EXPECT_EQ(plan.catalog_version(), 0);
+  // The intact log of node 0 ends before the checkpoints.
+  EXPECT_EQ(cluster.MakePlan({0, 1, 2}).kept_version(), 2);
+  EXPECT_EQ(cluster.MakePlan({0, 1, 2}).catalog_version(), 1);
+  EXPECT_EQ(cluster.MakePlan({0, 1, 2}, {.source_node = 0}).kept_version(), 1);
+}
+
+TEST_F(PlanTest, FormerReplicaWithTheOnlyCheckpointBecomesAReplica) {
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.TruncateAll();
+  cluster.StopForRecovery();
+  for (const uint32_t slot_index : {0, 1, 2}) WriteSlotCheckpoint(1, slot_index, /*version=*/1);
+  std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+  for (wire::DirectorySummary& summary : summaries) {
+    wire::ReplicaSet& replicas = *summary.mutable_log()->mutable_placement()->mutable_slots(0);
+    replicas.Clear();
+    replicas.add_nodes(2);
+    replicas.add_home_nodes(2);
+  }
+  const wire::Placement placement = PlanRecovery(summaries, {.generation_id = 7}).placement();
+  EXPECT_THAT(placement.slots(0).nodes(), ElementsAre(1));
+}
+
+TEST_F(PlanTest, ReturnsToTheSlotCountWhoseCheckpointsAreComplete) {
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.TruncateAll();
+  cluster.StopForRecovery();
+  for (const uint32_t slot_index : {0, 1, 2}) WriteSlotCheckpoint(1, slot_index, /*version=*/1);
+  std::vector summaries = {cluster.ReadSummary(1)};
+  wire::Placement& split = *summaries[0].mutable_log()->mutable_placement();
+  split.set_founding_slot_count(3);
+  split.add_slots()->add_nodes(2);
+  const wire::Placement placement = PlanRecovery(summaries, {.generation_id = 7}).placement();
+  ASSERT_EQ(placement.slots_size(), 3);
+  for (const wire::ReplicaSet& replicas : placement.slots())
+    EXPECT_THAT(replicas.home_nodes(), ElementsAre(1));
 }
 
 TEST_F(PlanTest, RefusesInconsistentSummariesAndOptions) {

@@ -124,7 +124,7 @@ def test_apply_refuses_a_damaged_plan_and_other_directories(cluster, tmp_path):
         ("is damaged", text[: len(text) // 2]),
         ("is damaged", json.dumps({**record, "data": record["data"][:-2]})),
         ("is damaged", json.dumps({**record, "data": "xy"})),
-        ("format version 2", json.dumps({**record, "format_version": 2})),
+        ("format version 3", json.dumps({**record, "format_version": 3})),
         ("is a directory summary", run_recover("summary", directory)),
         ("2 recovery plans", text * 2),
     ]:

@@ -1,0 +1,150 @@
+#include "recovery/checkpoint_base.h"
+
+#include <set>
+
+#include "cluster/topology/slot_table.h"
+#include "graph/check.h"
+#include "log/log_options.h"
+#include "log/lost_versions.h"
+#include "log/segment_store.h"
+#include "log/timeline_state.h"
+#include "recovery/log_replay.h"
+
+namespace spantree {
+namespace {
+
+using Checkpoint = wire::SlotCheckpointSummary;
+
+bool ContainsCheckpoint(const wire::History& history, const Checkpoint& checkpoint) {
+  return ContainsState(history, checkpoint.history(), Epoch(checkpoint.epoch()),
+                       Version(checkpoint.version()));
+}
+
+// Returns the checkpoints after `version` that their nodes would load.
+std::multimap<NodeId, const Checkpoint*> ListLaterCheckpoints(const Survivors& survivors,
+                                                              uint64_t version) {
+  std::multimap<NodeId, const Checkpoint*> checkpoints;
+  for (const auto& [node, summary] : survivors) {
+    for (const Checkpoint& checkpoint : summary->slot_checkpoints()) {
+      if (checkpoint.version() > version && !checkpoint.is_diverged() &&
+          ContainsCheckpoint(summary->history(), checkpoint)) {
+        checkpoints.emplace(node, &checkpoint);
+      }
+    }
+  }
+  return checkpoints;
+}
+
+// True if `checkpoint` shows a history that continues `log`. If its last timeline started after its
+// version, that history would also contain the later checkpoints of earlier timelines.
+bool CanExtendLog(const Checkpoint& checkpoint, const wire::StoredLogSummary& log) {
+  const wire::History& history = checkpoint.history();
+  return !history.timelines().empty() &&
+         GetLastTimeline(history).base_epoch_version() <= checkpoint.version() &&
+         (log.history().last_position().index() == 0 || ContainsHistory(history, log.history()));
+}
+
+bool HasAllSlots(const Checkpoint& base,
+                 const std::multimap<NodeId, const Checkpoint*>& checkpoints,
+                 uint32_t founding_slot_count) {
+  std::set<uint32_t> slots;
+  for (const auto& [node, checkpoint] : checkpoints) {
+    if (checkpoint->version() == base.version() && checkpoint->slot_count() == base.slot_count() &&
+        !checkpoint->history().timelines().empty() &&
+        ContainsCheckpoint(base.history(), *checkpoint)) {
+      slots.insert(checkpoint->slot());
+    }
+  }
+  return slots.size() == (base.slot_count() > 0 ? base.slot_count() : founding_slot_count);
+}
+
+auto GetRank(const Checkpoint& checkpoint) {
+  return std::tuple(checkpoint.version(), GetLastTimeline(checkpoint.history()).number(),
+                    DecodePosition(checkpoint.history().last_position()));
+}
+
+}  // namespace
+
+std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
+                                                         const Survivors& survivors) {
+  wire::StoredLogSummary log = source.log();
+  const auto checkpoints = ListLaterCheckpoints(survivors, log.last_version());
+  const Checkpoint* base = nullptr;
+  for (const auto& [node, checkpoint] : checkpoints) {
+    if ((base == nullptr || GetRank(*checkpoint) > GetRank(*base)) &&
+        CanExtendLog(*checkpoint, log) &&
+        HasAllSlots(*checkpoint, checkpoints, GetFoundingSlotCount(log.placement()))) {
+      base = checkpoint;
+    }
+  }
+  if (base == nullptr) return std::nullopt;
+  *log.mutable_history() = base->history();
+  log.mutable_history()->clear_superseded_by();
+  *log.mutable_committed_history() = log.history();
+  // The epoch of that version is unknown. Any number is valid that exceeds the known ones.
+  uint64_t max_epoch = std::max(log.last_epoch(), GetLastTimeline(log.history()).base_epoch());
+  for (const auto& [node, checkpoint] : checkpoints)
+    max_epoch = std::max(max_epoch, checkpoint->epoch());
+  log.set_last_epoch(max_epoch + 1);
+  log.set_last_version(base->version());
+  log.set_last_epoch_version(base->version());
+  log.set_committed_version(base->version());
+  log.set_min_checkpoint_version(base->version());
+  log.clear_unbound_delta();
+  return log;
+}
+
+void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
+                                bool is_chosen) {
+  const NodeId node = source.node().id();
+  if (source.log().history().last_position().index() == 0) {
+    throw InputError(fmt::format(
+        "the log of node {} has no readable entry ({}), and the survivors do not have checkpoints "
+        "of all slots at one version; add the directories of further log members or shard nodes, "
+        "restore the damaged file, or restore a backup into a new cluster",
+        node, source.log_corruption()));
+  }
+  const auto checkpoints = ListLaterCheckpoints(survivors, source.log().last_version());
+  if (is_chosen || checkpoints.empty()) return;
+  const auto& [holder, checkpoint] = *checkpoints.begin();
+  throw InputError(fmt::format(
+      "a log is damaged, and the most recent one, of node {0}, is readable only through version "
+      "{1}. Node {2} has a checkpoint of version {3}, but the survivors do not have checkpoints of "
+      "all slots at one such version; add the directories of further log members or shard nodes, "
+      "restore the damaged file, or discard the later checkpoints with --source-node {0}",
+      node, source.log().last_version(), holder, checkpoint->version()));
+}
+
+std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan) {
+  const LogOwner owner{plan.history().cluster_id(), plan.source_node()};
+  StoredLog stored = SegmentStore(files, LogOptions().segment_bytes, owner).ReadLog();
+  const LogState state = ReplayLogState({std::move(stored.snapshot), std::move(stored.entries)});
+  wire::LogSnapshot snapshot;
+  SPANTREE_CHECK(snapshot.ParseFromString(state.MakeSnapshot()->encoded), "index={}",
+                 state.last_header().index);
+
+  const wire::Timeline& start = GetLastTimeline(plan.history());
+  const LogHeader header{.term = start.base_position().term(),
+                         .index = start.base_position().index(),
+                         .log_time = state.last_header().log_time,
+                         .version = Version(plan.kept_version()),
+                         .epoch = Epoch(start.base_epoch()),
+                         .epoch_version = Version(plan.kept_version())};
+  snapshot.mutable_last_header()->assign(GetStructBytes(header));
+  snapshot.clear_last_delta_hash();
+
+  wire::History& history = *snapshot.mutable_history();
+  const uint64_t previous_forced_count = GetLastTimeline(history).forced_count();
+  *history.mutable_timelines() = plan.history().timelines();
+  history.mutable_timelines()->RemoveLast();
+  snapshot.set_forced_recovery_count(state.forced_recovery_count() - previous_forced_count +
+                                     GetLastTimeline(history).forced_count());
+
+  // The unreadable entries may have included a restore or a recovery.
+  wire::LostVersions& lost_versions = *snapshot.mutable_restore()->mutable_lost_versions();
+  *lost_versions.mutable_ranges() = state.GetBounds().lost_versions().ranges();
+  AddLostVersions(lost_versions, state.last_header().epoch_version, header.version);
+  return snapshot.SerializeAsString();
+}
+
+}  // namespace spantree

@@ -1,0 +1,23 @@
+// A damaged log can end before the slot checkpoints, which then hold the only copy of the links. If
+// all slots have one of the same version, the generation continues that state. The readable part of
+// the log supplies the rest: the catalog, with the site names and the offsets of sources and jobs.
+#pragma once
+
+#include "recovery/survivor_map.h"
+
+namespace spantree {
+
+// Returns the summary of a log that ends at the newest such state after the log of `source`, or
+// nullopt if there is none.
+std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
+                                                         const Survivors& survivors);
+
+// Throws InputError if the log of `source` has no readable entry, or if a checkpoint follows its
+// end and the operator has not chosen that log.
+void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
+                                bool is_chosen);
+
+// Returns the wire::LogSnapshot that replaces the log in `files`. `plan` has a catalog_version.
+std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan);
+
+}  // namespace spantree
