@@ -29,7 +29,7 @@ constexpr const char* kSessionSettings = R"(
     SET search_path = pg_catalog, pg_temp;
     SELECT set_config(name, 'view, foreign-table', false) FROM pg_settings
       WHERE name = 'restrict_nonsystem_relation_kind';
-    SET extra_float_digits = 3; SET row_security = off; SET client_min_messages = error;
+    SET extra_float_digits = 3; SET row_security = off; SET client_min_messages = warning;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET array_nulls = on;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
@@ -68,6 +68,17 @@ void ValidateConnectionString(const std::string& text) {
 bool IsTransientState(std::string_view sql_state) {
   return std::ranges::any_of(std::array{"08", "25006", "40", "53", "55", "57", "58"},
                              [&](const char* prefix) { return sql_state.starts_with(prefix); });
+}
+
+bool IsCopyStatus(ExecStatusType status) {
+  return status == PGRES_COPY_OUT || status == PGRES_COPY_BOTH;
+}
+
+// pg_cancel_backend makes a commit that waits for the standbys succeed, with only a warning.
+void ReceiveNotice(void* is_commit_unconfirmed, const PGresult* notice) {
+  const char* const function = SPANTREE_LIBPQ(PQresultErrorField)(notice, PG_DIAG_SOURCE_FUNCTION);
+  if (function == nullptr || std::string_view(function) != "SyncRepWaitForLSN") return;
+  *static_cast<bool*>(is_commit_unconfirmed) = true;
 }
 
 uint64_t ParseInteger(std::string_view text) {
@@ -165,6 +176,8 @@ Connection::Connection(const std::string& connection_string, const Address& addr
               SPANTREE_LIBPQ(PQhostaddr)(connection_.get()),
               SPANTREE_LIBPQ(PQport)(connection_.get())};
   SPANTREE_LIBPQ(PQsetnonblocking)(connection_.get(), 1);
+  SPANTREE_LIBPQ(PQsetNoticeReceiver)(connection_.get(), ReceiveNotice,
+                                      is_commit_unconfirmed_.get());
   Execute(kSessionSettings);
   ReadServerIdentity();
 }
@@ -216,6 +229,24 @@ SqlRows Connection::QueryBytes(const std::string& sql) {
                                                        nullptr, nullptr, nullptr, 1));
 }
 
+void Connection::ReadCopyLines(const std::string& sql,
+                               const std::function<bool(std::string_view)>& consume) {
+  Execute(sql);
+  for (;;) {
+    char* bytes = nullptr;
+    const int length = SPANTREE_LIBPQ(PQgetCopyData)(connection_.get(), &bytes, 1);
+    const std::unique_ptr<char, void (*)(void*)> owner(bytes, SPANTREE_LIBPQ(PQfreemem));
+    if (length == -1) break;
+    if (length < 0) ThrowConnectionError();
+    if (length == 0) {
+      AwaitSocket(POLLIN);
+    } else if (!consume({bytes, static_cast<size_t>(length - 1)})) {
+      return Close();
+    }
+  }
+  AwaitResult(1);
+}
+
 void Connection::ReceiveCopyData(std::chrono::milliseconds timeout,
                                  const std::function<void(std::string_view)>& consume) {
   char* bytes = nullptr;
@@ -247,11 +278,14 @@ SqlRows Connection::AwaitResult(int send_status) {
   if (send_status == 0) ThrowConnectionError();
   FlushOutput();
   SqlRows rows(nullptr);
-  while (SPANTREE_LIBPQ(PQresultStatus)(rows.result()) != PGRES_COPY_BOTH) {
+  while (!IsCopyStatus(SPANTREE_LIBPQ(PQresultStatus)(rows.result()))) {
     while (SPANTREE_LIBPQ(PQisBusy)(connection_.get()) != 0) AwaitSocket(POLLIN);
     PGresult* const result = SPANTREE_LIBPQ(PQgetResult)(connection_.get());
     if (result == nullptr) break;
     rows = SqlRows(result);
+  }
+  if (*is_commit_unconfirmed_) {
+    throw TransientError("a commit's wait for the synchronous standbys was cancelled");
   }
   CheckResult(rows.result());
   return rows;
@@ -298,7 +332,7 @@ void Connection::ConsumeInput() {
 
 void Connection::CheckResult(const PGresult* result) {
   const ExecStatusType status = SPANTREE_LIBPQ(PQresultStatus)(result);
-  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK || status == PGRES_COPY_BOTH) return;
+  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK || IsCopyStatus(status)) return;
   const auto get_field = SPANTREE_LIBPQ(PQresultErrorField);
   const char* const sql_state = get_field(result, PG_DIAG_SQLSTATE);
   if (sql_state == nullptr) ThrowConnectionError();

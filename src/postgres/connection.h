@@ -115,6 +115,9 @@ class Connection {
   // Returns the values in binary format.
   SqlRows QueryBytes(const std::string& sql);
 
+  // Passes each line of COPY TO STDOUT to `consume`. If that returns false, the connection closes.
+  void ReadCopyLines(const std::string& sql, const std::function<bool(std::string_view)>& consume);
+
   // After START_REPLICATION. Passes one message to `consume` if it has arrived. Otherwise waits up
   // to `timeout` for input.
   void ReceiveCopyData(std::chrono::milliseconds timeout,
@@ -146,6 +149,8 @@ class Connection {
   std::string connection_string_;
   Address address_;
   ServerIdentity server_;
+  // A commit has returned without the synchronous standbys. libpq has its address.
+  std::unique_ptr<bool> is_commit_unconfirmed_ = std::make_unique<bool>();
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
 };
 

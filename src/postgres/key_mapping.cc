@@ -35,16 +35,16 @@ bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
                        const SourceTable& table) {
   ServiceClient service(options.client);
   if (service.ReadVersion() == Version(0)) return false;
-  // Text of other characters may have no equivalent in UTF-8, which the copy reports.
-  const SqlRows keys = connection.Execute(
-      fmt::format("SELECT key FROM (SELECT {}::text COLLATE \"C\" FROM {} LIMIT {}) AS sample(key) "
-                  "WHERE getdatabaseencoding() = 'UTF8' OR key ~ '^[ -~]*$'",
-                  QuoteIdentifier(table.format.columns[kLinkKey]), table.name, kMaxLinksPerQuery));
+  // A key that needs a conversion to UTF-8 only fails to match.
   LinksQuery query;
-  for (int row = 0; row < keys.GetRowCount(); ++row) {
-    query.link_ids.emplace_back(
-        HashIntoRange(keys.GetText(row, 0), HashSourceName(options.source), kMappedIdRange));
-  }
+  const auto add_ids = [&](const ChangeBatch& batch) {
+    for (const RowChange& row : batch.changes) {
+      query.link_ids.emplace_back(HashIntoRange(row.new_key.value_or(RowKey()).text,
+                                                HashSourceName(options.source), kMappedIdRange));
+    }
+  };
+  Connection reader = connection.OpenSibling();
+  ReadAllRows(reader, table, add_ids, kMaxLinksPerQuery);
   if (query.link_ids.empty()) return false;
   const auto answer = service.Await<boost::json::value>(
       [&](const auto& callback) { service.client.AnswerAnalysis(query, callback); });

@@ -46,7 +46,7 @@ void LinkRegistry::ApplyChanges(std::span<const RowChange> changes) {
 }
 
 void LinkRegistry::TruncateRelations(std::span<const RelationId> relations) {
-  DeleteLinks(fmt::format("SELECT id FROM {} WHERE relation IN ({})", registry_table_,
+  DeleteLinks(fmt::format("SELECT id, true FROM {} WHERE relation IN ({})", registry_table_,
                           fmt::join(relations, ",")));
   std::erase_if(keyless_rows_, [&](const auto& entry) {
     return std::ranges::count(relations, entry.second.relation) > 0;
@@ -75,7 +75,7 @@ void LinkRegistry::RecordRows(std::span<const RowChange> rows) {
   for (const RowChange& row : rows) {
     if (row.new_key) rows_[row.new_key->id] = MakeRow(row, {});
   }
-  StoreRows();
+  StoreRows(/*is_copy=*/true);
 }
 
 void LinkRegistry::BeginCopy() { ClearTable(connection_, schema_ + ".copied_ids"); }
@@ -93,15 +93,26 @@ void LinkRegistry::CopyRows(std::span<const RowChange> rows) {
                       {ids.Finish()});
 }
 
+std::string LinkRegistry::FormatUncopiedCondition() const {
+  return fmt::format(
+      "NOT EXISTS (SELECT FROM (SELECT unnest(ids) FROM {}.copied_ids) AS copied(id) "
+      "WHERE copied.id = links.id)",
+      schema_);
+}
+
+void LinkRegistry::RemoveUnsentRows() {
+  connection_.Execute(fmt::format("{}; DELETE FROM {} WHERE copy_number > {} AND {}",
+                                  kEnableHashJoins, registry_table_, copy_number_,
+                                  FormatUncopiedCondition()));
+}
+
 // Links that were deleted earlier are deleted again, since the service may have lost that update.
 void LinkRegistry::FinishCopy() {
   connection_.Execute(kEnableHashJoins);
   if (!table_.has_unique_key) RejectDuplicateCopiedKeys();
-  DeleteLinks(fmt::format(R"(
-      SELECT id FROM {0}.links WHERE NOT EXISTS (
-        SELECT FROM (SELECT unnest(ids) FROM {0}.copied_ids) AS copied(id)
-        WHERE copied.id = links.id))",
-                          schema_));
+  DeleteLinks(fmt::format("SELECT id, copy_number <= {} FROM {} WHERE {}", copy_number_,
+                          registry_table_, FormatUncopiedCondition()));
+  ++copy_number_;
   connection_.Execute(fmt::format("DELETE FROM {}.copied_ids", schema_));
 }
 
@@ -218,7 +229,7 @@ bool LinkRegistry::HasDuplicateRow(uint64_t id) const {
   return entry != duplicate_rows_.end() && entry->first.first == id;
 }
 
-void LinkRegistry::StoreRows() {
+void LinkRegistry::StoreRows(bool is_copy) {
   if (rows_.empty()) return;
   std::vector<std::pair<uint64_t, Row>> rows(rows_.begin(), rows_.end());
   rows_.clear();
@@ -239,9 +250,9 @@ void LinkRegistry::StoreRows() {
       WHEN NOT MATCHED THEN INSERT VALUES (id, relation, copy_number, site_a, site_b)
       WHEN MATCHED AND (stored.relation, stored.site_a, stored.site_b)
         IS DISTINCT FROM (batch.relation, batch.site_a, batch.site_b) THEN UPDATE
-        SET relation = batch.relation, copy_number = batch.copy_number,
+        SET relation = batch.relation, copy_number = {2}.copy_number,
             site_a = batch.site_a, site_b = batch.site_b)",
-                  registry_table_, copy_number_),
+                  registry_table_, copy_number_ + (is_copy ? 1 : 0), is_copy ? "stored" : "batch"),
       {columns[0].Finish(), columns[1].Finish(), columns[2].Finish(), columns[3].Finish()});
 }
 
@@ -251,15 +262,19 @@ void LinkRegistry::DeleteLinks(std::string_view query) {
   for (;;) {
     const SqlRows rows = connection_.Execute("FETCH 50000 FROM deleted");
     if (rows.GetRowCount() == 0) break;
-    SqlArray ids;
+    SqlArray sent_ids;
+    SqlArray unsent_ids;
     for (int row = 0; row < rows.GetRowCount(); ++row) {
-      ids.AddId(rows.GetInteger(row, 0));
-      outbox_.AddUpdate(Update::MakeDelete(LinkId(rows.GetInteger(row, 0))));
+      const LinkId id(rows.GetInteger(row, 0));
+      const bool is_sent = rows.GetBool(row, 1);
+      (is_sent ? sent_ids : unsent_ids).AddId(id.value);
+      if (is_sent) outbox_.AddUpdate(Update::MakeDelete(id));
     }
-    connection_.Execute(
-        fmt::format("UPDATE {} SET relation = 0 WHERE id = ANY ($1::bigint[]) AND relation <> 0",
-                    registry_table_),
-        {ids.Finish()});
+    connection_.Execute(fmt::format(R"(
+        WITH unsent AS (DELETE FROM {0} WHERE id = ANY ($2::bigint[]))
+        UPDATE {0} SET relation = 0 WHERE id = ANY ($1::bigint[]) AND relation <> 0)",
+                                    registry_table_),
+                        {sent_ids.Finish(), unsent_ids.Finish()});
   }
   connection_.Execute("CLOSE deleted");
 }

@@ -19,7 +19,8 @@ IdRange ReadRegisteredIdRange(Connection& connection, const std::string& schema)
 
 class LinkRegistry {
  public:
-  // Release 0.2.0 ignores the rows that do not have the state's `copy_number`.
+  // `copy_number` is the state's. A copy gives its new rows the next one, so rows with a higher
+  // number have never been sent, and their ids may belong to another writer.
   LinkRegistry(Connection& connection, const std::string& schema, const SourceTable& table,
                uint64_t copy_number, Outbox& outbox)
       : connection_(connection),
@@ -38,6 +39,8 @@ class LinkRegistry {
   void RecordRows(std::span<const RowChange> rows);
   void BeginCopy();
   void CopyRows(std::span<const RowChange> rows);
+  // Removes the rows of abandoned copies that CopyRows has not seen. FinishCopy also does that.
+  void RemoveUnsentRows();
   // Deletes the links that CopyRows has not seen, or throws as EndTransaction does. The connection
   // must have an open transaction.
   void FinishCopy();
@@ -64,8 +67,9 @@ class LinkRegistry {
   void InsertRow(NewRow new_row, uint64_t identity);
   Row RemoveRow(uint64_t id, uint64_t identity);
   bool HasDuplicateRow(uint64_t id) const;
-  void StoreRows();
-  // `query` returns their ids.
+  void StoreRows(bool is_copy = false);
+  std::string FormatUncopiedCondition() const;
+  // `query` returns each id, and whether it may have been sent.
   void DeleteLinks(std::string_view query);
 
   Connection& connection_;

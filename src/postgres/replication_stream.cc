@@ -19,6 +19,9 @@ constexpr auto kStatusInterval = std::chrono::milliseconds(500);
 // Of the checks whether a transaction has become visible, which usually takes one commit's time.
 constexpr auto kMinVisibilityInterval = std::chrono::microseconds(100);
 
+// By then the server has usually processed a status.
+constexpr auto kStandbyReplyDelay = std::chrono::milliseconds(40);
+
 // `tuple` may omit values that it shares with `old_tuple`.
 uint64_t HashColumns(const Tuple& tuple, const std::optional<Tuple>& old_tuple,
                      std::span<const size_t> indices, uint64_t hash) {
@@ -198,11 +201,17 @@ void ReplicationStream::PushBatch() {
 void ReplicationStream::SendStatusIfDue() {
   const auto now = std::chrono::steady_clock::now();
   const Lsn lsn = durable_lsn_;
+  // The server ignores a reply of the real standby between the two messages. A commit causes
+  // another.
+  if (standby_reply_time_ && now >= *standby_reply_time_) {
+    standby_reply_time_.reset();
+    sql_connection_.Execute("SELECT pg_logical_emit_message(true, 'spantree', '')");
+  }
   if (now >= next_status_time_) {
     next_status_time_ = now + kStatusInterval;
     has_synchronous_standbys_ =
         sql_connection_.Execute(fmt::format("SELECT {}", kHasSynchronousStandbys)).GetBool(0, 0);
-  } else if (lsn == confirmed_lsn_) {
+  } else if (has_synchronous_standbys_ || lsn == confirmed_lsn_) {
     return;
   }
   const int64_t unix_time_us =
@@ -211,6 +220,7 @@ void ReplicationStream::SendStatusIfDue() {
   if (has_synchronous_standbys_) {
     if (lsn != confirmed_lsn_) messages.push_back(EncodeStatusUpdate({lsn, lsn}, unix_time_us));
     messages.push_back(EncodeStatusUpdate({.written_lsn = lsn}, unix_time_us));
+    standby_reply_time_ = now + kStandbyReplyDelay;
   } else {
     messages.push_back(EncodeStatusUpdate({lsn, lsn, lsn}, unix_time_us));
   }

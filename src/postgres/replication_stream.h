@@ -65,6 +65,7 @@ class ReplicationStream {
   std::unordered_multimap<uint64_t, RowError> row_errors_;
   ChangeBatch batch_;
   bool has_synchronous_standbys_ = true;
+  std::optional<std::chrono::steady_clock::time_point> standby_reply_time_;
   Lsn confirmed_lsn_;
   std::chrono::steady_clock::time_point next_status_time_;
   std::jthread thread_;

@@ -1,5 +1,9 @@
 #include "postgres/source_table.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "format/fields.h"
 #include "graph/check.h"
 
@@ -125,6 +129,32 @@ void ReadRelations(Connection& connection, SourceTable& table) {
   }
 }
 
+// COPY's text format separates fields by tabs, and escapes only these characters and the backslash.
+// The result refers to `texts`.
+RowValues ParseCopyLine(std::string_view line, std::array<std::string, kLinkFieldCount>& texts) {
+  constexpr std::string_view kEscapeLetters = "bfnrtv";
+  constexpr std::string_view kEscapedCharacters = "\b\f\n\r\t\v";
+  RowValues values;
+  for (size_t field = 0; field < kLinkFieldCount; ++field) {
+    const std::string_view escaped = line.substr(0, line.find('\t'));
+    line.remove_prefix(std::min(escaped.size() + 1, line.size()));
+    if (escaped == "\\N") continue;
+    std::string& text = texts[field];
+    text.clear();
+    for (size_t index = 0; index < escaped.size(); ++index) {
+      char character = escaped[index];
+      if (character == '\\') {
+        character = escaped.at(++index);
+        const size_t letter_index = kEscapeLetters.find(character);
+        if (letter_index != kEscapeLetters.npos) character = kEscapedCharacters[letter_index];
+      }
+      text += character;
+    }
+    values[field] = {ColumnValue::Kind::kText, text};
+  }
+  return values;
+}
+
 [[noreturn]] void RejectMissingTable(std::string_view name) {
   throw InputError(fmt::format(
       "--table {} does not exist; as in SQL, a name with capital letters needs double quotes",
@@ -225,28 +255,28 @@ std::string ReadStorageFingerprint(Connection& connection, const SourceTable& ta
   return std::string(rows.GetText(0, 0));
 }
 
+// A SELECT would be planned, which evaluates the functions in the table's index expressions. They
+// may need the user's search_path, and must not run with this role's privileges.
 void ReadAllRows(Connection& connection, const SourceTable& table,
-                 const std::function<void(ChangeBatch)>& consume) {
-  std::string columns;
-  for (const std::string& column : table.format.columns) columns += QuoteIdentifier(column) + ", ";
-  connection.Execute(fmt::format("DECLARE all_rows NO SCROLL CURSOR FOR SELECT {}tableoid FROM {}",
-                                 columns, table.name));
-  connection.DisableTextConversion();
+                 const std::function<void(ChangeBatch)>& consume, uint64_t max_row_count) {
+  const std::string columns = fmt::to_string(
+      fmt::join(table.format.columns | std::views::transform(QuoteIdentifier), ", "));
+  const std::string encoding(connection.Execute("SHOW server_encoding").GetText(0, 0));
   ChangeBatch batch;
-  for (;;) {
-    const SqlRows rows = connection.Execute("FETCH 5000 FROM all_rows");
-    if (rows.GetRowCount() == 0) return consume(std::move(batch));
-    for (int row = 0; row < rows.GetRowCount(); ++row) {
-      RowValues values;
-      for (int field = 0; field < kLinkFieldCount; ++field) {
-        if (rows.IsNull(row, field)) continue;
-        values[field] = {ColumnValue::Kind::kText, rows.GetText(row, field)};
-      }
-      const RelationId relation = rows.GetInteger(row, kLinkFieldCount);
-      batch.AddChange(ParseRowChange(table.format, relation, std::nullopt, values));
-      if (batch.IsFull()) consume(std::exchange(batch, {}));
-    }
+  std::array<std::string, kLinkFieldCount> texts;
+  uint64_t row_count = 0;
+  for (const auto& [relation, name] : table.relation_names) {
+    if (row_count == max_row_count) break;
+    connection.ReadCopyLines(
+        fmt::format("COPY {} ({}) TO STDOUT (ENCODING '{}')", name, columns, encoding),
+        [&](std::string_view line) {
+          batch.AddChange(
+              ParseRowChange(table.format, relation, std::nullopt, ParseCopyLine(line, texts)));
+          if (batch.IsFull()) consume(std::exchange(batch, {}));
+          return ++row_count < max_row_count;
+        });
   }
+  consume(std::move(batch));
 }
 
 }  // namespace spantree::postgres

@@ -46,9 +46,10 @@ std::string ReadSchemaFingerprint(Connection& connection, const SyncOptions& opt
 // Changes with every statement that rewrites the table. An earlier snapshot may then see no rows.
 std::string ReadStorageFingerprint(Connection& connection, const SourceTable& table);
 
-// Passes all rows of the connection's open transaction to `consume`, as inserts. Their keys, and
-// all later results of the connection, have the database's encoding.
+// Passes the rows of the connection's open transaction to `consume`, as inserts whose keys have the
+// database's encoding. After `max_row_count` rows it closes the connection.
 void ReadAllRows(Connection& connection, const SourceTable& table,
-                 const std::function<void(ChangeBatch)>& consume);
+                 const std::function<void(ChangeBatch)>& consume,
+                 uint64_t max_row_count = UINT64_MAX);
 
 }  // namespace spantree::postgres

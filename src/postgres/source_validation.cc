@@ -64,7 +64,7 @@ void SourceValidator::ValidateTakeover() {
   ValidateOffset(state.value_or(SyncState()), offset_text, service.GetClusterId());
   ValidateLinkIdRange(state.value_or(SyncState()), sources);
   if (!state || offset_text.empty()) return;
-  RejectConnectorOfOtherCluster(SyncOffset::Parse(offset_text).value(), service.GetClusterId());
+  RejectConnectorOfOtherCluster(*state, service.GetClusterId());
   RejectConnectorOfOtherServer(service, offset_text);
   ValidateHistory(*state, offset_text, /*has_followed=*/false);
 }
@@ -124,15 +124,15 @@ void SourceValidator::ValidateLinkIdRange(const SyncState& state,
 
 // A restored cluster has the offset of its original. A connector closes its stream when its own
 // cluster has failed.
-void SourceValidator::RejectConnectorOfOtherCluster(const SyncOffset& offset, uint64_t cluster_id) {
-  if (options_.forces_copy || offset.cluster_id == 0 || offset.cluster_id == cluster_id) return;
+void SourceValidator::RejectConnectorOfOtherCluster(const SyncState& state, uint64_t cluster_id) {
+  if (options_.forces_copy || state.cluster_id == 0 || state.cluster_id == cluster_id) return;
   const SqlRows slots =
       connection_.Execute("SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active",
                           {options_.GetObjectName()});
   if (slots.GetRowCount() == 0) return;
   RejectSource(
-      "is in use by a running connector that writes to another cluster, from whose backup this one "
-      "was restored; if --endpoints is right, stop that connector first");
+      "is in use by a running connector that writes to another cluster; "
+      "if --endpoints is right, stop that connector first");
 }
 
 // A physical clone has the same state as its original. Only the original's connector reveals it.

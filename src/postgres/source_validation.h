@@ -30,7 +30,7 @@ class SourceValidator {
   void ValidateLinkIdRange(const SyncState& state, std::span<const SourceState> sources);
 
  private:
-  void RejectConnectorOfOtherCluster(const SyncOffset& offset, uint64_t cluster_id);
+  void RejectConnectorOfOtherCluster(const SyncState& state, uint64_t cluster_id);
   void RejectConnectorOfOtherServer(ServiceClient& service, std::string offset_text);
   [[noreturn]] void RejectSource(std::string_view problem) const;
 

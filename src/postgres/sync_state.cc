@@ -110,17 +110,19 @@ std::string ReadDatabaseId(Connection& connection) {
 }
 
 // The owner of a table can attach code to it, which would run with this role's privileges.
+// Only the owner can add columns to a table.
 void ValidateSchemaOwner(Connection& connection, const std::string& schema) {
   const SqlRows rows = connection.Execute(R"(
       SELECT name, owner::regrole, quote_ident(current_user) FROM (
         SELECT nspname::text, nspowner FROM pg_namespace WHERE nspname = $1
         UNION ALL
         SELECT oid::regclass::text, relowner FROM pg_class WHERE relnamespace = to_regnamespace($1)
-      ) AS objects(name, owner) WHERE NOT pg_has_role(owner, current_user, 'MEMBER'))",
+      ) AS objects(name, owner) 
+      WHERE NOT (pg_has_role(owner, current_user, 'MEMBER') AND pg_has_role(owner, 'USAGE')))",
                                           {schema});
   if (rows.GetRowCount() == 0) return;
   throw InputError(fmt::format(
-      "{0} belongs to the role {1}, which could run its own code as {2}; connect as {1}, or make "
+      "{0} belongs to the role {1}, but the connector runs as {2}; connect as {1}, or make "
       "{2} the owner of the schema {3} and its tables",
       rows.GetText(0, 0), rows.GetText(0, 1), rows.GetText(0, 2), schema));
 }
@@ -131,7 +133,8 @@ std::optional<SyncState> FindState(Connection& connection, const std::string& sc
   if (tables.GetRowCount() == 0) return std::nullopt;
   // The fields of `addition` may be absent.
   const SqlRows rows = connection.Execute(fmt::format(R"(
-      SELECT schema_id, owner, configuration, fingerprint, copy_number, base_offset,
+      SELECT schema_id, owner, configuration, split_part(fingerprint, ' ', 1), copy_number,
+        base_offset,
         base_chunk_number, last_chunk_number, end_lsn, database_id, format_version,
         coalesce(addition.owner_start_time_us, 0), coalesce(addition.timeline, 0),
         coalesce(addition.cluster_id, 0)

@@ -56,9 +56,9 @@ struct SyncState {
   std::string configuration;  // The table and the columns of the last copy.
   // ReadSchemaFingerprint at the last copy. Empty while a copy is due.
   std::string fingerprint;
-  uint64_t copy_number = 0;  // 0 until the first copy has committed. Only release 0.2.0 counts on.
+  uint64_t copy_number = 0;  // Of committed copies.
   uint64_t timeline = 0;     // Of the last copy. 0 in a state that only release 0.2.0 has used.
-  uint64_t cluster_id = 0;   // Of the last copy. 0 if release 0.2.0 has made it.
+  uint64_t cluster_id = 0;   // Of the last copy or resumption. 0 as for `timeline`.
   // The last transaction of the outbox has the chunks after `base_chunk_number`, up to
   // `last_chunk_number`. It applies to a service at `base_offset`, and ends at `end_lsn`.
   std::string base_offset;
@@ -74,7 +74,7 @@ enum class SyncLock : uint8_t { kLinks, kTreeTable, kCopyReader, kSlotCreation }
 
 // Distinguishes a database from its dumps and from all other databases, but not from its standbys.
 std::string ReadDatabaseId(Connection& connection);
-// Throws InputError if a role that cannot act as this one owns the schema or one of its tables.
+// Throws InputError if another role owns the schema or one of its tables.
 void ValidateSchemaOwner(Connection& connection, const std::string& schema);
 std::optional<SyncState> FindState(Connection& connection, const std::string& schema);
 // Throws std::runtime_error if the schema has been dropped.

@@ -139,8 +139,7 @@ void TableFollower::Run() {
   const std::optional<std::string> copy_reason = TryResume();
   if (copy_reason && state_.copy_number > 0) LogRecovery(*copy_reason, "copying the table again");
   if (copy_reason) PrepareCopy();
-  registry_.emplace(connection_, schema_, table_, std::max<uint64_t>(state_.copy_number, 1),
-                    *outbox_);
+  registry_.emplace(connection_, schema_, table_, state_.copy_number, *outbox_);
   try {
     if (copy_reason) CopyTable();
     FollowChanges();
@@ -168,8 +167,9 @@ std::optional<std::string> TableFollower::TryResume() {
     return fmt::format("the database has failed over to timeline {}",
                        connection_.server().timeline);
   }
-  connection_.Execute(
-      fmt::format("UPDATE {}.state SET timeline = {}", schema_, connection_.server().timeline));
+  connection_.Execute(fmt::format("UPDATE {}.state SET timeline = {}, cluster_id = {}", schema_,
+                                  connection_.server().timeline,
+                                  static_cast<int64_t>(writer_->GetClusterId())));
   // The end of a session also ends its commit's wait for the standbys.
   outbox_->AwaitSynchronousStandbys();
   if (!outbox_->Resume()) {
@@ -293,16 +293,20 @@ void TableFollower::CopyTable() {
   reader.Close();
   if (const auto problem = FindSlotProblem(lsn)) throw TransientError(*problem);
   if (has_lost_transactions_) {
+    registry_->RemoveUnsentRows();
     RecordLostLinks(connection_, options_, SyncOffset::Parse(writer_->offset()).value());
   }
   outbox_->Begin();
   registry_->FinishCopy();
   CheckFingerprint();
+  // The fingerprint's suffix makes release 0.2.0 copy again, since it would ignore the rows of the
+  // registry that have an earlier copy_number.
   connection_.Execute(
-      fmt::format("UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3, "
-                  "copy_number = greatest(copy_number, 1), timeline = {}, cluster_id = {}",
-                  schema_, connection_.server().timeline,
-                  static_cast<int64_t>(writer_->GetClusterId())),
+      fmt::format(
+          "UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3 || ' 2', "
+          ""
+          "copy_number = copy_number + 1, timeline = {}, cluster_id = {}",
+          schema_, connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId())),
       {ReadDatabaseId(connection_), FormatConfiguration(table_), state_.fingerprint});
   outbox_->Commit(lsn);
   options_.forces_copy = false;

@@ -129,3 +129,36 @@ def test_request_that_is_too_large_for_the_node_ends_the_connector(sync):
     connector = sync.start_connector("--batch-rows", 50_000)
     connector.wait_for_log("following")
     assert "in 18 requests" in connector.read_log() and sync.read_version() == 900_000
+
+
+@pytest.mark.parametrize("has_copied", [False, True], ids=["first-copy", "recopy"])
+def test_keys_of_an_abandoned_copy_are_not_deleted(sync, has_copied):
+    """The copy of the wrong table ends at its repeated key, after it has recorded all keys."""
+    other_link = {"link_id": "100", "site_a": "1", "site_b": "2", "cost": "7"}
+    sync.cluster.client.write_updates([{"op": "put", **other_link}])
+    sync.execute_sql(
+        f"""{INTEGER_TABLE} {format_insert(1, 50)} CREATE TABLE draft (LIKE links);
+        ALTER TABLE draft REPLICA IDENTITY FULL; INSERT INTO draft VALUES (100), (100)"""
+    )
+    if has_copied:
+        sync.start_connector().wait_for_log("following")
+    assert "same key" in sync.start_connector("--recopy", table="draft").wait_for_error()
+    for arguments in ([], ["--recopy"]):
+        sync.start_connector(*arguments).wait_for_log("following")
+        assert sync.export_links() == {"100": other_link, **sync.read_table_links(sync.rows_query)}
+
+
+def test_copy_evaluates_no_index_expression_and_keeps_control_characters(sync):
+    sync.has_mapped_keys = True
+    sync.cluster.client.write_updates([{"op": "delete", "link_id": "1"}])
+    sync.execute_sql(
+        INTEGER_TABLE.replace("bigint", "text")
+        + format_insert(1, 50, r"E'\\N\b\f\n\t\013' || ({})")
+        + """CREATE FUNCTION keep(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT $1';
+        CREATE FUNCTION wrap(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT public.keep($1)';
+        CREATE INDEX ON links (wrap(site_a));
+        CREATE OR REPLACE FUNCTION wrap(text) RETURNS text LANGUAGE sql IMMUTABLE
+            AS 'SELECT keep($1)'"""
+    )
+    sync.start_connector()
+    sync.verify_state()

@@ -314,3 +314,16 @@ def test_connector_of_a_clone_does_not_replace_a_running_one(sync, tmp_path):
         clone.stop()
     sync.verify_state()
     assert sync.read_version() == 50 and "reconnecting" not in connector.read_log()
+
+
+def test_cancelled_wait_for_the_standby_is_no_confirmation(replicated):
+    sync = replicated.sync
+    replicated.set_synchronous_standby_names("standby")
+    start_following(replicated)
+    query = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    with replicated.pause_replication():
+        sync.execute_sql("SET synchronous_commit = local;" + format_insert(51, 51))
+        for _ in range(3):
+            wait_until(lambda: sync.execute_sql(query), "the connector waits for the standby")
+        assert sync.read_version() == 50
+    replicated.verify_state()

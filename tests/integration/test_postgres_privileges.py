@@ -93,6 +93,8 @@ def test_restored_cluster_is_refused_while_its_original_is_followed(sync, start_
     connector.kill()
     query = "SELECT slot_name FROM pg_replication_slots WHERE NOT active"
     wait_until(lambda: sync.execute_sql(query), "the slot is released")
-    sync.cluster = restored_cluster
+    original_endpoint, sync.cluster = sync.cluster.endpoints[0], restored_cluster
     sync.start_connector()
     sync.verify_state()
+    other_connector = sync.start_connector(endpoints=original_endpoint)
+    assert "writes to another cluster" in other_connector.wait_for_error()

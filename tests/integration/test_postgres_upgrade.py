@@ -4,11 +4,16 @@ import json
 import tarfile
 from pathlib import Path
 
+import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from connector_archive import KEY, TABLE, fill_table
 from file_origins import mark_as_originals
 from format_archive import ArchivedCluster
 from synced_table import INTEGER_TABLE, format_insert
+
+needs_previous_release = pytest.mark.skipif(
+    not PREVIOUS_RELEASE_BINARY.exists(), reason="release 0.2.0 is not built"
+)
 
 
 def test_archived_state_keeps_its_ids(sync, tmp_path):
@@ -32,6 +37,7 @@ def test_archived_state_keeps_its_ids(sync, tmp_path):
         sync.cluster.stop()
 
 
+@needs_previous_release
 def test_running_connector_is_upgraded_and_rolled_back_without_a_copy(sync):
     sync.binary = PREVIOUS_RELEASE_BINARY
     fill_table(sync)
@@ -52,6 +58,7 @@ def test_running_connector_is_upgraded_and_rolled_back_without_a_copy(sync):
     assert sync.export_links() == sync.read_table_links(sync.rows_query)
 
 
+@needs_previous_release
 def test_state_without_a_timeline_is_copied_only_after_a_later_promotion(sync):
     def promote_server():
         sync.server.stop()
@@ -75,6 +82,7 @@ def test_state_without_a_timeline_is_copied_only_after_a_later_promotion(sync):
         assert ("failed over to timeline" in connector.read_log()) == expects_copy
 
 
+@needs_previous_release
 def test_connector_that_is_removed_and_set_up_again_keeps_the_ids_of_its_links(sync):
     sync.binary, sync.has_mapped_keys = PREVIOUS_RELEASE_BINARY, True
     sync.execute_sql(TABLE + format_insert(1, 50, KEY))

@@ -2,6 +2,7 @@
 
 from contextlib import ExitStack
 
+import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from known_issues import check_promise, mark_known_issue
 from postgres_processes import PostgresServer
@@ -15,6 +16,7 @@ COLLIDING_KEYS = {
 }
 
 
+@pytest.mark.skipif(not PREVIOUS_RELEASE_BINARY.exists(), reason="release 0.2.0 is not built")
 @mark_known_issue("the ids of format 1 must not change, and no source sees the keys of another")
 def test_link_keys_of_two_earlier_sources_get_different_ids(tmp_path):
     with ExitStack() as stack:
