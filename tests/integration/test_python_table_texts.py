@@ -3,17 +3,34 @@
 import csv
 import io
 
+import numpy
 import pandas
 import pytest
 import spantree
 
+
+def read_frame(text):
+    return pandas.read_csv(io.StringIO(text), sep=";", dtype=str)
+
+
+def read_lists(text):
+    return list(csv.reader(io.StringIO(text), delimiter=";"))[1:]
+
+
 READERS = [
     lambda text: csv.DictReader(io.StringIO(text), delimiter=";"),
     lambda text: list(csv.DictReader(io.StringIO(text), delimiter=";")),
-    lambda text: pandas.read_csv(io.StringIO(text), sep=";", dtype=str),
+    read_frame,
+    lambda text: read_frame(text).set_axis(["source", "target", "cost"], axis=1).itertuples(),
+    lambda text: read_frame(text).itertuples(index=False, name=None),
+    lambda text: read_frame(text).to_dict("records"),
+    read_lists,
+    lambda text: [tuple(map(numpy.str_, row)) for row in read_lists(text)],
+    lambda text: [(*sites, {"weight": cost}) for *sites, cost in read_lists(text)],
 ]
 REFUSED_ROWS = {
     "1;2;950\n1;2;1.250\n": "thousands separator",
+    "1;2;950\n1;2;1.251\n": "thousands separator",
     "20;30;5\n3O;40;5\n": "'3O' is a name among ids",
     "6;7;5\n007;8;5\n": "'007' is a name among ids",
     "Aachen;Bonn;73\nBonn;Essen;90\nTotal;2;163\n": "a final row starts with 'Total'",
@@ -55,3 +72,60 @@ def test_literal_names_and_stored_names_settle_a_suspect_site(start_cluster):
         client.put_links(READERS[0](text), literal_names=True)
         client.put_links(READERS[0](text), replace=True)
         assert client.get_link(2).link.site_a == "007"
+
+
+def test_put_objects_and_indexed_tuples_get_the_same_rules(start_cluster):
+    with spantree.Client(start_cluster(1).endpoints) as client:
+        with pytest.raises(ValueError, match="'3O' is a name among ids"):
+            client.apply_updates([spantree.Put(1, "20", "30", 5), spantree.Put(2, "3O", "40", 5)])
+        with pytest.raises(ValueError, match="thousands separator"):
+            client.apply_updates([spantree.Reprice(1, "950"), spantree.Reprice(2, "1.251")])
+        with pytest.raises(ValueError, match="a final row starts with 'Total'"):
+            rows = [("Ulm", 5, "Jena"), ("Total", 5, "1")]
+            client.put_links(rows, columns={"site_a": 0, "cost": 1, "site_b": 2})
+        assert client.get_total().version == 0
+
+
+def test_unambiguous_values_of_a_program_are_stored(start_cluster):
+    with spantree.Client(start_cluster(1).endpoints) as client:
+        for rows in [
+            [(1, 2, 950), (2, 3, "1.251")],
+            [(1, 2, "2.304"), (2, 3, "1.251")],
+            [(1, 2, 5), (2, "Bonn", 5)],
+            [("#python", "#java", 5), ("#rust", "#java", 5)],
+        ]:
+            client.put_links(rows, replace=True)
+            assert client.get_link(2).link[1:3] == rows[1][:2]
+
+
+def test_repeated_link_id_needs_an_operation(start_cluster, tmp_path):
+    cluster, path = start_cluster(1), tmp_path / "links.csv"
+    path.write_text(text := "id;source;target;cost\n1;1;2;5\n1;2;3;6\n")
+    assert cluster.run_client_command("apply", path).returncode == 1
+    with spantree.Client(cluster.endpoints) as client:
+        for method in (client.apply_updates, client.run_what_if):
+            for read_table in (*READERS[:3], read_lists):
+                with pytest.raises(ValueError, match="index 1: link_id 1 appears twice"):
+                    method(read_table(text))
+        assert client.get_total().version == 0
+        rows = read_lists(text)
+        client.apply_updates(read_frame(text).assign(op="put"))
+        client.apply_updates([spantree.Put(*row) for row in rows])
+        assert client.apply_updates([*rows, spantree.Delete(2)]).version == 7
+
+
+def test_formula_guard_of_an_export_splits_no_site(start_cluster):
+    cluster = start_cluster(1)
+    with spantree.Client(cluster.endpoints) as client:
+        client.put_links([(1, "+Nord", "Ulm", 5)])
+        text = cluster.run_client_command("export").stdout.replace(",", ";")
+        assert "'+Nord" in text
+        client.put_links(READERS[0](text))
+        for read_table in (READERS[1], read_frame, read_lists):
+            with pytest.raises(ValueError, match="apostrophe"):
+                client.put_links(read_table(text))
+        with pytest.raises(ValueError, match="apostrophe"):
+            client.apply_updates([spantree.Put(*row) for row in read_lists(text)])
+        assert client.get_link(1).link.site_a == "+Nord"
+        client.put_links(read_lists(text), literal_names=True)
+        assert client.get_link(1).link.site_a == "'+Nord"

@@ -1,5 +1,7 @@
 """No error message repeats a token or a password from the arguments."""
 
+import traceback
+
 import pytest
 import spantree
 from cluster_processes import run_command
@@ -41,3 +43,9 @@ def test_error_names_the_argument_without_its_secret(arguments, expected):
 def test_python_client_omits_the_password_of_an_invalid_endpoint():
     with pytest.raises(ValueError, match=r"endpoint '\*\*\*@localhost/path' is not"):
         spantree.Client(f"http://a:{PASSWORD}@localhost/path")
+
+
+def test_python_omits_the_value_of_a_missing_token_file():
+    with pytest.raises(FileNotFoundError, match="token_file") as error:
+        spantree.Client(token_file=TOKEN)
+    assert TOKEN not in "".join(traceback.format_exception(error.value))

@@ -23,7 +23,10 @@ class Credentials:
         self._ca_file = os.path.abspath(ca_file) if ca_file else None
         self._arguments = token, self._token_file, self._ca_file, uses_tls
         if self._token_file:
-            token = pathlib.Path(self._token_file).read_text()
+            try:
+                token = pathlib.Path(self._token_file).read_text()
+            except OSError as error:  # It names the path, which may be a token passed by mistake.
+                raise OSError(error.errno, f"cannot read token_file: {error.strerror}") from None
         elif token is None:
             token = os.environ.get("SPANTREE_TOKEN")
         self.headers = _format_authorization(token)

@@ -136,10 +136,11 @@ class SessionPool:
     def send_write(self, parameters: str, body: bytes, state: RetryState) -> range:
         """Returns the versions. Only outcome_unknown or LostVersionError may follow an effect."""
         with _report_as_not_applied():
+            self._close_abandoned_sessions(state)  # Its failure must not leak a taken session.
             session = self._take_session(state)
         is_new = session.next_sequence == 1
         try:
-            versions = self.send_write_in_session(session, parameters, body, state)
+            versions = self._send_updates(session, parameters, body, state)
         except SpantreeError as error:
             if error.code != "session_expired" or is_new:
                 raise
@@ -153,6 +154,11 @@ class SessionPool:
         """Like send_write. After an error, `session` cannot be used again."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)
+        return self._send_updates(session, parameters, body, state)
+
+    def _send_updates(
+        self, session: Session, parameters: str, body: bytes, state: RetryState
+    ) -> range:
         position = f"session={session.session_id}&sequence={session.next_sequence}"
         request = Request("POST", f"/v1/updates?{position}&{parameters}", body)
         state.may_be_applied = False

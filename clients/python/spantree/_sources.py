@@ -15,7 +15,7 @@ from ._model import Delete, Link, Put, Reprice
 from ._row_checks import EdgeKeyCheck, FieldCountCheck, TableError, WidenedFloatCheck
 from ._split_costs import SplitCostCheck
 from ._text_checks import NameCheck, TextCheck
-from ._values import decode_site
+from ._values import decode_site, remove_formula_guard
 
 # A row is a sequence of these five fields. The aliases are those of CSV files.
 _FIELD_ALIASES = {
@@ -25,8 +25,15 @@ _FIELD_ALIASES = {
     "site_b": ("target", "to"),
     "cost": ("weight",),
 }
+
+
+class _ImpliedOperation(str):
+    """Distinguishes the op of a row that has none from a literal "put"."""
+
+
+IMPLIED_PUT = _ImpliedOperation("put")
 NO_LINK_ID = object()
-_ABSENT_FIELD_VALUES = ("put", NO_LINK_ID, None, None, None)
+_ABSENT_FIELD_VALUES = (IMPLIED_PUT, NO_LINK_ID, None, None, None)
 
 Columns = Mapping[str, Any]
 
@@ -128,7 +135,8 @@ class _Layout:
         found_titles = _find_titles(titles, columns)
         _check_titles(titles, found_titles, columns, is_graph)
         self.field_titles = found_titles
-        first_title = titles[0] if titles else None
+        # itertuples() puts the index, which the table did not have, before the first column.
+        first_title = next((each for each in titles if each != "Index"), None)
         # The index of the site field in the first column, where totals and comments begin.
         self.first_site_index = next(
             (index for index in (2, 3) if titles and found_titles[index] == first_title), None
@@ -190,7 +198,7 @@ def _read_data_frame(
             series.append([default] * len(frame))
         else:
             series.append(read_column(get_columns(title)[0], is_cost=name == "cost"))
-    has_texts = any(str in set(map(type, values)) for values in series[2:])
+    has_texts = any(issubclass(each, str) for values in series[2:] for each in {*map(type, values)})
     text_rows = zip(*series) if has_texts else ()
     for extra_column in layout.extra_columns:
         for column in get_columns(extra_column.title):
@@ -208,7 +216,7 @@ def _read_data_frame(
         yield from zip(*series)
         text_check = TextCheck(accepts_name, delimiter=None)
         for fields in text_rows:
-            text_check.add_row(fields, layout.first_site_index)
+            text_check.add_row(fields, layout.first_site_index, is_table_row=True)
         text_check.check_rows()
         if check := layout.split_cost_check:
             checked_columns = [get_columns(title)[0].tolist() for title in check.titles]
@@ -372,6 +380,7 @@ def _read_rows(
     row_count, has_put_object, is_from_pandas = 0, False, False
     for row in rows:
         fields: Sequence[Any]
+        first_site_index, is_table_row = None, type(row) not in (Put, Link, Delete, Reprice)
         is_bare = type(row) in (tuple, list) and len(row) > 0
         if type(row) is Delete:
             fields = "delete", row.link_id, None, None, None
@@ -379,24 +388,30 @@ def _read_rows(
             fields = "reprice", row.link_id, None, None, row.cost
         elif is_bare and 3 <= len(row) <= 4 and isinstance(row[-1], dict):
             fields = edges.read_edge(row)
+            first_site_index, is_table_row = 2, False
         elif is_bare and titles:
             _check_unmapped_values(row, columns)
             fields = mappings.read_fields(dict(enumerate(row)))
+            first_site_index = mappings.last_first_site_index
         elif type(row) in (Put, Link) or (is_bare and 3 <= len(row) <= 5):
             fields = [*_ABSENT_FIELD_VALUES[: 5 - len(row)], *row]
             if 0 in ignored_indices and str(fields[0]).lower() != "put":
                 raise ValueError(f"op is {fields[0]!r}, but columns['op'] is None")
             for index in ignored_indices:
                 fields[index] = _ABSENT_FIELD_VALUES[index]
+            if not is_bare:
+                fields[0] = "put"
             has_put_object |= not is_bare
+            first_site_index = 2 if len(row) == 3 else None
             if type(row) is tuple and len(row) == 3:
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)
             field_count_check.add_row(row_count, row, fields[0], mappings.last_field_titles)
-            text_check.add_row(fields, mappings.last_first_site_index)
+            first_site_index = mappings.last_first_site_index
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
+            first_site_index = mappings.last_first_site_index
             is_from_pandas |= type(row).__name__ == "Pandas"
             is_from_pandas |= type(row).__module__.startswith("pandas.")
             if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
@@ -404,6 +419,10 @@ def _read_rows(
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
         float_check.add_row(fields)
+        if type(row) is not Link:  # A cluster has returned its exact values.
+            text_check.add_row(fields, first_site_index, is_table_row)
+        if delimiter:
+            fields = [*fields[:2], *map(remove_formula_guard, fields[2:4]), fields[4]]
         row_count += 1
         yield fields
     if titles and has_put_object and not mappings.layouts and not edges.layouts:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._row_checks import TableError
-from ._values import decode_site
+from ._values import decode_site, has_formula_guard, remove_formula_guard
 
 # Returns whether a suspect name is literal or stored.
 NameCheck = Callable[[str], bool]
@@ -26,36 +26,47 @@ def _is_word(site: Any) -> bool:
 
 
 class TextCheck:
-    """Gets the rows of one DataFrame, or the mappings of one call."""
+    """Gets the rows of one call, whatever their container."""
 
     def __init__(self, accepts_name: NameCheck, delimiter: str | None) -> None:
         """`delimiter` is that of a csv.DictReader. Other rows may have been made by a program."""
-        self._accepts_name = accepts_name
+        self._accepts_stored_name = accepts_name
         self._delimiter = delimiter
         self._names = set[str]()
-        self._has_put = self._has_text_id = False
+        self._has_put = self._has_text_id = self._has_table_row = False
         # The names of the first link that has any, unless it is the first link and has two words.
         self._first_names: list[str] | None = None
         self._final_labels: list[str] = []  # Of the consecutive rows of totals up to the last row.
         self._comments: list[str] = []
+        self._has_unmarked_row = False  # Otherwise the marker is part of the names, as of hashtags.
         self._ambiguous_cost = ""
-        self._has_integer_cost = self._has_padded_cost = self._shows_decimal_point = False
+        self._has_integer_cost = self._shows_decimal_point = False
 
-    def add_row(self, fields: Sequence[Any], first_site_index: int | None) -> None:
-        """`first_site_index` is that of the field in the first column, if that is a site."""
+    def add_row(
+        self, fields: Sequence[Any], first_site_index: int | None, is_table_row: bool
+    ) -> None:
+        """`first_site_index` is that of the field in the first column, if that is a site.
+
+        An update object or an edge of a graph is no table row.
+        """
+        self._has_table_row |= is_table_row
         operation, _, site_a, site_b, cost = fields
-        if type(cost) is str and not self._shows_decimal_point:
+        if isinstance(cost, str) and not self._shows_decimal_point:
             self._add_cost(cost)
         # Most rows have two known names.
         if type(site_a) is type(site_b) is str and site_a in self._names and site_b in self._names:
             return self._final_labels.clear()
-        if first_site_index and type(fields[first_site_index]) is str:
+        if first_site_index and isinstance(fields[first_site_index], str):
             self._add_first_value(fields[first_site_index])
-        elif self._final_labels:
+        else:
+            self._has_unmarked_row = True
             self._final_labels.clear()
         if str(operation).lower() != "put":
             return
-        texts = [site for site in (site_a, site_b) if type(site) is str and site]
+        if type(site_a) is type(site_b) is int:
+            self._has_put = True
+            return
+        texts = [site for site in (site_a, site_b) if isinstance(site, str) and site]
         names = [text for text in texts if isinstance(decode_site(text), str)]
         self._has_text_id |= len(names) < len(texts)
         if names and self._first_names is None:
@@ -67,7 +78,6 @@ class TextCheck:
     def _add_cost(self, cost: str) -> None:
         if _AMBIGUOUS_COST.fullmatch(cost):
             self._ambiguous_cost = self._ambiguous_cost or cost
-            self._has_padded_cost |= cost.endswith("0")
         else:
             self._shows_decimal_point = "." in cost
             self._has_integer_cost |= cost.lstrip("+-").isdigit()
@@ -78,8 +88,13 @@ class TextCheck:
             self._final_labels.append(value)
             return
         self._final_labels.clear()
-        if is_new and _COMMENT.match(value):
+        if not _COMMENT.match(value):
+            self._has_unmarked_row = True
+        elif is_new:
             self._comments.append(value)
+
+    def _accepts_name(self, text: str) -> bool:
+        return self._accepts_stored_name(remove_formula_guard(text) if self._delimiter else text)
 
     def check_rows(self) -> None:
         for name in self._final_labels:
@@ -88,11 +103,21 @@ class TextCheck:
                     f"a final row starts with {name!r}; remove the totals, or if that is a site, "
                     + _LITERAL_NAMES_REMEDY
                 )
-        for name in self._comments:
+        for name in self._comments if self._has_unmarked_row or self._delimiter else ():
             if not self._accepts_name(name):
                 raise TableError(
                     f"the row that starts with {name!r} seems to be commented out; remove it, or "
                     f"if that is a site, {_LITERAL_NAMES_REMEDY}"
+                )
+        # Only the rows of a csv.DictReader are certain to be from a file, and lose their guards.
+        for name in () if self._delimiter else sorted(filter(has_formula_guard, self._names)):
+            is_suspect = (
+                self._has_table_row or name[1:] in self._names or self._accepts_name(name[1:])
+            )
+            if is_suspect and not self._accepts_name(name):
+                raise TableError(
+                    f"the site {name!r} starts with the apostrophe that a CSV export adds; remove "
+                    f"it, or if it is part of the name, {_LITERAL_NAMES_REMEDY}"
                 )
         names = self._first_names
         if self._has_text_id and names and not any(map(self._accepts_name, names)):
@@ -107,7 +132,4 @@ class TextCheck:
             )
 
     def _may_group_thousands(self) -> bool:
-        if self._delimiter is None:
-            # A program pads either all fractions with zeros or none.
-            return self._has_integer_cost and self._has_padded_cost
-        return self._has_integer_cost or self._delimiter != ","
+        return self._has_integer_cost or self._delimiter not in (None, ",")

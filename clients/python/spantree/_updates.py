@@ -5,7 +5,7 @@ from typing import Any
 
 from ._model import Delete, Put, Reprice, Update
 from ._row_checks import TableError
-from ._sources import NO_LINK_ID, Columns, read_source
+from ._sources import IMPLIED_PUT, NO_LINK_ID, Columns, read_source
 from ._text_checks import NameCheck
 from ._transport import MAX_BODY_BYTES, MAX_UPDATES_BODY_BYTES
 from ._values import convert_id, encode_site, format_cost
@@ -74,6 +74,8 @@ class EncodedUpdates:
         self.numbered_count = 0
         self._first_link_id = first_link_id
         self._link_ids: set[int] = set()
+        self._has_operation = False
+        self._repeated_id_error = ""
         rows = read_source(source, columns, first_link_id is not None, accepts_name)
         try:
             for row in itertools.islice(rows, MAX_ROWS_PER_REQUEST + 1 if is_atomic else None):
@@ -82,6 +84,8 @@ class EncodedUpdates:
             raise ValueError(str(error)) from None
         except ValueError as error:
             raise ValueError(f"row at index {len(self.objects)}: {error}") from None
+        if self._repeated_id_error and not self._has_operation:
+            raise ValueError(self._repeated_id_error)
         if is_atomic and len(self.objects) > MAX_ROWS_PER_REQUEST:
             raise ValueError(
                 f"the input has more than {MAX_ROWS_PER_REQUEST} rows, the limit of one request"
@@ -89,6 +93,10 @@ class EncodedUpdates:
 
     def _encode_row(self, operation: Any, link_id: Any, site_a: Any, site_b: Any, cost: Any) -> str:
         link_id = self._convert_link_id(link_id)
+        if operation is not IMPLIED_PUT:
+            self._has_operation = True
+        elif self._first_link_id is None and not self._has_operation:
+            self._add_graph_link_id(link_id)
         if (operation := str(operation).lower()) == "put":
             return _encode_put(link_id, site_a, site_b, cost, self.site_texts)
         if self._first_link_id is not None:
@@ -105,6 +113,15 @@ class EncodedUpdates:
             f"op {operation!r} is not put, delete or reprice; correct it, or pass "
             "columns={'op': None} if all rows are puts"
         )
+
+    def _add_graph_link_id(self, link_id: int) -> None:
+        """As in a file, the rows are a graph unless one has an op, which may be a later one."""
+        if link_id in self._link_ids and not self._repeated_id_error:
+            self._repeated_id_error = (
+                f"row at index {len(self.objects)}: link_id {link_id} appears twice; to apply the "
+                "rows in order, add an op column or pass Put objects"
+            )
+        self._link_ids.add(link_id)
 
     def _convert_link_id(self, value: Any) -> int:
         if self._first_link_id is None:

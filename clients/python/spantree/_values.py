@@ -121,11 +121,17 @@ def decode_site(text: str) -> Site:
     return text
 
 
+def has_formula_guard(text: str) -> bool:
+    """In a CSV file, an apostrophe guards a name that a spreadsheet would evaluate."""
+    return text[:1] == "'" and text.lstrip("'").startswith(("=", "+", "-", "@"))
+
+
+def remove_formula_guard(site: Any) -> Any:
+    return site[1:] if isinstance(site, str) and has_formula_guard(site) else site
+
+
 def decode_csv_site(text: str) -> Site:
-    """An apostrophe guards a name that a spreadsheet would evaluate."""
-    if text[0] == "'" and text.lstrip("'").startswith(("=", "+", "-", "@")):
-        return text[1:]
-    return decode_site(text)
+    return text[1:] if text[0] == "'" and has_formula_guard(text) else decode_site(text)
 
 
 def _decode_link(link: dict[str, str]) -> Link:
