@@ -95,7 +95,10 @@ void LogState::Apply(const Entry& entry) {
       "index={} version={} follows index={} version={}", header.index, header.version,
       last_header_.index, last_header_.version);
   if (CountSkippedVersions(header) > 0) RecordVersionGap(header);
-  if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
+  if (header.bulk_role == BulkRole::kStart) {
+    first_bulk_version_ = last_header_.version + 1;
+    pending_writes_.RecordBulkRunStart(first_bulk_version_);
+  }
   if (header.kind == kDeltaEntry) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
@@ -131,10 +134,10 @@ void LogState::RecordWrite(const Entry& entry) {
                  header.index);
   catalog_.RecordWrite(header.session, last_header_.version, header.update_count, effects);
   if (header.session == SessionId()) return;
-  // The writes of a bulk run are confirmed before their epoch, and no read waits for them.
-  if (header.update_count > 0 && header.bulk_role == BulkRole::kNone) {
-    pending_writes_.RecordWrite(
-        header.session, catalog_.job_table().FindJobOfSession(header.session), header.version);
+  if (header.update_count > 0) {
+    pending_writes_.RecordWrite(header.session,
+                                catalog_.job_table().FindJobOfSession(header.session),
+                                header.version, /*is_bulk=*/header.bulk_role != BulkRole::kNone);
   }
   const uint64_t request_hash = prefix.empty() ? header.payload_hash : effects.request_hash();
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
@@ -194,6 +197,9 @@ void LogState::ApplyCommand(const Entry& entry) {
   } else if (command.catalog().has_renew_session()) {
     session_table_.RenewSession(SessionId(command.catalog().renew_session()), header.log_time);
   } else if (command.has_catalog()) {
+    if (command.catalog().has_start_job()) {
+      pending_writes_.RecordJobStart(command.catalog().start_job());
+    }
     EndSession(catalog_.Apply(command.catalog()));
     EndSession(SessionId(command.catalog().delete_source().session()));
   } else if (command.has_reset_job_of_session()) {

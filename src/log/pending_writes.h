@@ -1,11 +1,15 @@
 // The committed or appended writes that no epoch covers yet, by session and by job. A reply that
 // reveals the outcome of such a write waits for its epoch, so that every later read includes it.
 //
+// The writes of a bulk run are confirmed before their epoch, so no reply waits for them while their
+// run has none. Those that its first epoch omits then count as ordinary writes.
+//
 // A record outlives its session or job, because the retry of a request that has ended them must
 // wait too. A snapshot omits the records: an epoch covers every update that it replaces.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "graph/ids.h"
@@ -15,31 +19,61 @@ namespace spantree {
 
 class PendingWrites {
  public:
+  void RecordBulkRunStart(Version first_version) { run_first_version_ = first_version; }
   // `job` is that of `session`, or null.
-  void RecordWrite(SessionId session, const wire::Job* job, Version last_version) {
-    session_versions_[session] = last_version;
-    if (job != nullptr) job_versions_[{job->source_name(), job->key()}] = last_version;
+  void RecordWrite(SessionId session, const wire::Job* job, Version last_version, bool is_bulk) {
+    const LastVersions versions{last_version, is_bulk ? Version() : last_version};
+    session_versions_[session].Merge(versions);
+    if (job != nullptr) job_versions_[GetJobId(*job)].Merge(versions);
+  }
+  // From now on, a reply about `job` or about its new session reveals the earlier writes of both.
+  void RecordJobStart(const wire::Job& job) {
+    const SessionId session(job.session());
+    const JobId id = GetJobId(job);
+    if (!session_versions_.contains(session) && !job_versions_.contains(id)) return;
+    job_versions_[id].Merge(session_versions_[session]);
+    session_versions_[session] = job_versions_[id];
   }
   void RecordEpoch(Version epoch_version) {
-    const auto is_covered = [=](const auto& entry) { return entry.second <= epoch_version; };
+    if (run_first_version_ && *run_first_version_ <= epoch_version) run_first_version_.reset();
+    const auto is_covered = [=](const auto& entry) { return entry.second.any <= epoch_version; };
     std::erase_if(session_versions_, is_covered);
     std::erase_if(job_versions_, is_covered);
   }
 
-  // These return the last version of the last pending write, or 0 if there is none.
+  // These return the version that an epoch must reach before a reply, or 0 if there is none.
   Version GetSessionVersion(SessionId session) const {
-    const auto entry = session_versions_.find(session);
-    return entry != session_versions_.end() ? entry->second : Version();
+    return FindVersion(session_versions_, session);
   }
   // Looks up the key or source_name of `job`.
   Version GetJobVersion(const wire::Job& job) const {
-    const auto entry = job_versions_.find({job.source_name(), job.key()});
-    return entry != job_versions_.end() ? entry->second : Version();
+    return FindVersion(job_versions_, GetJobId(job));
   }
 
  private:
-  std::map<SessionId, Version> session_versions_;
-  std::map<std::pair<std::string, uint64_t>, Version> job_versions_;
+  using JobId = std::pair<std::string, uint64_t>;
+  struct LastVersions {
+    void Merge(const LastVersions& other) {
+      any = std::max(any, other.any);
+      ordinary = std::max(ordinary, other.ordinary);
+    }
+
+    Version any;
+    Version ordinary;  // Of the writes outside bulk runs.
+  };
+
+  static JobId GetJobId(const wire::Job& job) { return {job.source_name(), job.key()}; }
+  // A run starts only after the previous one has its epochs, so all pending bulk writes are in one.
+  template <class Key>
+  Version FindVersion(const std::map<Key, LastVersions>& versions, const Key& key) const {
+    const auto entry = versions.find(key);
+    if (entry == versions.end()) return {};
+    return run_first_version_ ? entry->second.ordinary : entry->second.any;
+  }
+
+  std::map<SessionId, LastVersions> session_versions_;
+  std::map<JobId, LastVersions> job_versions_;
+  std::optional<Version> run_first_version_;  // Of a bulk run that has no epoch.
 };
 
 }  // namespace spantree

@@ -112,8 +112,8 @@ class Sequencer {
 
   // sequencer_catalog.cc
   void HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request);
-  // Returns the last version of the pending writes whose outcome the reply reveals, or 0.
-  Version GetRevealedVersion(const wire::CatalogRequest& request, bool is_refused) const;
+  // Returns the last pending version of the request's session if that has ended, and otherwise 0.
+  Version GetRevealedVersion(const wire::CatalogRequest& request) const;
   // Returns the new names among `lines`. Unless this is a dry run, the next entry must store them.
   Result<std::string> AdmitSiteNames(std::string_view lines, const wire::LookAlikeKeys& keys,
                                      bool is_dry_run = false);

@@ -62,6 +62,12 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
   return std::nullopt;
 }
 
+// These end the job's previous session, and a start also returns its count or offset.
+Version GetRevealedJobVersion(const PendingWrites& writes, const wire::CatalogRequest& request) {
+  if (request.has_start_job()) return writes.GetJobVersion(request.start_job());
+  return request.has_delete_source() ? writes.GetJobVersion(request.delete_source()) : Version();
+}
+
 ReplyQueue::ReadReply FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
   if (const auto error = CheckRestoreIsComplete(committed)) return {MakeErrorMessage(*error)};
   const SiteNameTable& names = committed.catalog().GetSiteNames();
@@ -109,19 +115,21 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
     RecordSessionUse(SessionId(request.renew_session()));
     return rpc_.ReplyWithError(caller, *error);
   }
+  // A start adds its session's own writes to the job, but its reply does not reveal them.
+  const Version job_version = GetRevealedJobVersion(tail_.pending_writes(), request);
   const Result<wire::CatalogReply> result = ChangeCatalog(request);
-  const Version revealed_version = GetRevealedVersion(request, /*is_refused=*/!result);
-  if (!result) return RefuseFinally(caller, result.error(), revealed_version);
+  const Version session_version = GetRevealedVersion(request);
+  if (!result) return RefuseFinally(caller, result.error(), session_version);
   wire::Message message;
   *message.mutable_log()->mutable_catalog_reply() = *result;
   if (request.has_add_site_names() && !request.is_dry_run()) {
     return replies_.ReplyAfterCommitRecord(caller, std::move(message));
   }
-  replies_.ReplyAfterCommit(caller, std::move(message), revealed_version);
+  replies_.ReplyAfterCommit(caller, std::move(message), std::max(session_version, job_version));
 }
 
 // Fields of another body than the request's are 0, which is no session.
-Version Sequencer::GetRevealedVersion(const wire::CatalogRequest& request, bool is_refused) const {
+Version Sequencer::GetRevealedVersion(const wire::CatalogRequest& request) const {
   const PendingWrites& writes = tail_.pending_writes();
   Version version;
   for (const uint64_t id : {request.close_session(), request.finish_job_of_session(),
@@ -131,10 +139,7 @@ Version Sequencer::GetRevealedVersion(const wire::CatalogRequest& request, bool 
       version = std::max(version, writes.GetSessionVersion(SessionId(id)));
     }
   }
-  // These end the job's previous session, and a start also returns its count or offset.
-  if (is_refused || !(request.has_start_job() || request.has_delete_source())) return version;
-  return std::max(version, writes.GetJobVersion(request.has_start_job() ? request.start_job()
-                                                                        : request.delete_source()));
+  return version;
 }
 
 void Sequencer::RecordCommits() {

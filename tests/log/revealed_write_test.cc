@@ -52,6 +52,23 @@ class RevealedWriteTest : public testing::Test {
     cluster.StartWrite(MakeSessionWrite(session, /*sequence=*/1, /*update_count=*/2));
     cluster.world().RunFor(100ms);
   }
+  // Commits the versions 1 to 4 as a bulk run of `session`, in two requests.
+  void StageBulkRun() {
+    for (const uint64_t sequence : {1, 2}) {
+      WriteRequest request = MakeSessionWrite(session, sequence, /*update_count=*/2);
+      request.bulk_role = BulkRole::kContinuation;
+      ASSERT_TRUE(cluster.Write(request));
+    }
+  }
+  void EndBulkRunEarly() { ASSERT_TRUE(cluster.CommitDelta(/*epoch=*/1, /*version=*/2)); }
+  template <class Value>
+  Result<Value> ExpectResultOnlyAfterRestOfRun(const Future<Value>& future) {
+    cluster.world().RunFor(200ms);
+    EXPECT_FALSE(future->has_value());
+    EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(2));
+    EXPECT_TRUE(cluster.CommitDelta(/*epoch=*/2, /*version=*/4));
+    return cluster.WaitForResult(future);
+  }
   template <class Value>
   Result<Value> ExpectResultOnlyAfterEpoch(const Future<Value>& future) {
     cluster.world().RunFor(200ms);
@@ -138,6 +155,74 @@ TEST_F(RevealedWriteTest, OffsetWithoutUpdatesWaitsForEarlierWrites) {
   StorePendingWrite();
   EXPECT_TRUE(ExpectResultOnlyAfterEpoch(
       cluster.StartWrite({.session = session, .sequence = 2, .source_offset = "a"})));
+}
+
+TEST_F(RevealedWriteTest, OffsetWaitsForWriteThatPrecedesTheOpeningOfItsSource) {
+  StorePendingWrite();
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  cluster.StartWrite({.session = session, .sequence = 2, .source_offset = "a"});
+  cluster.world().RunFor(100ms);
+  const auto reply = ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeSourceQuery()));
+  EXPECT_EQ(reply.value().sources(0).source_offset(), "a");
+}
+
+TEST_F(RevealedWriteTest, TakeoverWaitsForWriteThatPrecedesTheStartOfItsJob) {
+  StorePendingWrite();
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeJobStart(other_session))));
+}
+
+TEST_F(RevealedWriteTest, BulkRunWithoutEpochDelaysNoReply) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StageBulkRun();
+  EXPECT_TRUE(cluster.Write({.session = session, .sequence = 3, .source_offset = "a"}));
+  EXPECT_TRUE(CallCatalog(MakeSourceQuery()));
+  EXPECT_TRUE(CallCatalog(MakeJobStart(other_session, "feed")));
+  EXPECT_TRUE(CallCatalog(MakeClose(session)));
+}
+
+TEST_F(RevealedWriteTest, SourceQueryAtTheNextLeaderWaitsForRestOfBulkRun) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StageBulkRun();
+  EndBulkRunEarly();
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  EXPECT_TRUE(ExpectResultOnlyAfterRestOfRun(StartCatalogCall(MakeSourceQuery())));
+}
+
+TEST_F(RevealedWriteTest, OpeningOfSourceWaitsForRestOfBulkRun) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StageBulkRun();
+  EndBulkRunEarly();
+  EXPECT_TRUE(
+      ExpectResultOnlyAfterRestOfRun(StartCatalogCall(MakeJobStart(other_session, "feed"))));
+}
+
+TEST_F(RevealedWriteTest, JobCountWaitsForRestOfBulkRun) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
+  StageBulkRun();
+  EndBulkRunEarly();
+  const auto reply = ExpectResultOnlyAfterRestOfRun(StartCatalogCall(MakeJobStart(other_session)));
+  EXPECT_EQ(reply.value().update_count(), 4);
+}
+
+TEST_F(RevealedWriteTest, JobFinishWaitsForRestOfBulkRunOfPreviousSession) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
+  StageBulkRun();
+  ASSERT_TRUE(CallCatalog(MakeJobStart(other_session)));
+  EndBulkRunEarly();
+  wire::CatalogRequest request;
+  request.set_finish_job_of_session(other_session.value);
+  EXPECT_TRUE(ExpectResultOnlyAfterRestOfRun(StartCatalogCall(request)));
+}
+
+TEST_F(RevealedWriteTest, CloseAndRefusalWaitForRestOfBulkRun) {
+  StageBulkRun();
+  EndBulkRunEarly();
+  EXPECT_EQ(GetErrorCode(CallCatalog(MakeClose(session))), wire::OUTCOME_UNKNOWN);
+  EXPECT_EQ(GetErrorCode(ExpectResultOnlyAfterRestOfRun(
+                cluster.StartWrite(MakeSessionWrite(session, /*sequence=*/3)))),
+            wire::SESSION_EXPIRED);
 }
 
 TEST_F(RevealedWriteTest, WriteOfAnotherSessionDelaysNoReplyAndNoRead) {

@@ -242,13 +242,14 @@ TEST_F(SourceTest, LinearizableReadsIncludeTheUpdatesOfAReturnedOffset) {
   cluster.world().RunFor(std::chrono::milliseconds(100));
   EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(0));
   // No offset is returned before the epoch of its updates.
-  ASSERT_FALSE(FindSources());
+  ASSERT_EQ(GetErrorCode(FindSources()), wire::UNAVAILABLE);
   ASSERT_TRUE(cluster.CommitDelta(1, 2));
   ASSERT_THAT(DescribeSources(), ElementsAre("feed=a+0"));
   EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(2));
   cluster.StartWrite(MakeSourceWrite(2, 3, "b"));
   cluster.world().RunFor(std::chrono::milliseconds(100));
-  ASSERT_FALSE(TryOpenSource("feed", cluster.CreateSession().value()));
+  ASSERT_EQ(GetErrorCode(TryOpenSource("feed", cluster.CreateSession().value())),
+            wire::OUTCOME_UNKNOWN);
   ASSERT_TRUE(cluster.CommitDelta(2, 5));
   ASSERT_EQ(OpenSource().offset, "b");
   EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(5));

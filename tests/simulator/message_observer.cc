@@ -73,6 +73,9 @@ void MessageObserver::ObserveEntry(const wire::LogEntry& entry) {
     log_members_position_ = header.GetPosition();
   }
   for (const uint64_t id : command.evict_sessions().ids()) evicted_sessions_.emplace(id);
+  if (command.catalog().has_close_session()) {
+    closed_sessions_.emplace(command.catalog().close_session());
+  }
 }
 
 // A delta is computed from committed entries, and only their leader can commit those of its term.

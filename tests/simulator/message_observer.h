@@ -34,6 +34,10 @@ class MessageObserver {
   bool MayBeEvicted(SessionId session) const {
     return has_had_sole_voter_ || evicted_sessions_.contains(session);
   }
+  // The same for an entry that closes `session`.
+  bool MayBeClosed(SessionId session) const {
+    return has_had_sole_voter_ || closed_sessions_.contains(session);
+  }
 
  private:
   // The indexes of the entries that one leader has appended.
@@ -58,6 +62,7 @@ class MessageObserver {
   bool has_logged_map_ = false;
   uint64_t founding_read_index_ = 0;  // The highest up to the first reply after the first map.
   std::set<SessionId> evicted_sessions_;
+  std::set<SessionId> closed_sessions_;
   std::set<int> unreplicated_indexes_;  // Of slots with one replica since the last recovery.
   uint64_t placement_revision_ = 0;
   int slot_count_ = 0;

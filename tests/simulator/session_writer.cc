@@ -41,7 +41,7 @@ void SessionWriter::ReuseSequence(std::vector<Update> updates) {
 
 void SessionWriter::CloseSession() {
   if (!session_) return;
-  may_be_closed_ = true;
+  has_sent_close_ = true;
   wire::CatalogRequest request;
   request.set_close_session(session_->value);
   client_.CallCatalog(cluster_.DrawNode(), request);
@@ -95,12 +95,13 @@ void SessionWriter::HandleExpiry() {
   const bool can_be_evicted =
       options.max_session_table_bytes < LogOptions().max_session_table_bytes &&
       cluster_.observer().MayBeEvicted(*session_);
-  SPANTREE_CHECK(may_be_closed_ || can_be_evicted ||
+  const bool may_be_closed = has_sent_close_ && cluster_.observer().MayBeClosed(*session_);
+  SPANTREE_CHECK(may_be_closed || can_be_evicted ||
                      creation_time_ <= client_.last_recovery_time() ||
                      idle_time * kMaxClockRate >= options.session_timeout,
                  "session={} expired after idle_time_us={}", *session_, idle_time.count());
   session_.reset();
-  may_be_closed_ = false;
+  has_sent_close_ = false;
   last_sequence_ = 0;
   first_send_times_.clear();
   acknowledged_ids_.clear();

@@ -37,7 +37,7 @@ class SessionWriter {
   size_t pipeline_depth_;
   bool is_creating_session_ = false;
   std::optional<SessionId> session_;
-  bool may_be_closed_ = false;
+  bool has_sent_close_ = false;
   uint64_t last_sequence_ = 0;
   Duration last_use_time_{};                        // A lower bound.
   Duration creation_time_{};                        // When the request for the session was sent.
