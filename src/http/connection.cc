@@ -302,8 +302,10 @@ Awaitable<bool> Connection::ServeRequest() {
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());
   // A pause of this process may have preceded the header. Reading a large body makes the peer's
-  // kernel send the rest, so a later sample would miss that.
-  if (request_class_ == RequestClass::kWrite) arrival_time_ = GetLastReceiveTime();
+  // kernel send the rest, so a later sample would miss that, also one for a pipelined request.
+  const bool may_delay_write =
+      request_class_ == RequestClass::kWrite || !parser.is_done() || read_buffer_.size() > 0;
+  if (may_delay_write && !arrival_time_) arrival_time_ = GetLastReceiveTime();
   if (!parser.is_done()) {
     const Result<error_code> result = co_await ReadBody(parser);
     if (!result) {
@@ -318,6 +320,7 @@ Awaitable<bool> Connection::ServeRequest() {
 
   deadline_ = Clock::time_point::max();
   std::optional<Response> response = co_await RunHandler(message, std::move(*target));
+  if (arrival_time_ && !HasUnreadInput()) arrival_time_.reset();
   co_return co_await FinishRequest(std::move(response));
 }
 

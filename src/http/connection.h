@@ -142,6 +142,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
   // Returns when the kernel last received data from the peer.
   Clock::time_point GetLastReceiveTime();
+  // True if more bytes, or the end of the peer's stream, have been received.
+  bool HasUnreadInput();
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
   void CloseSocket();
@@ -180,7 +182,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
-  Clock::time_point arrival_time_;  // Of a write.
+  // Set for every write. A pipelined request keeps that of its predecessor.
+  std::optional<Clock::time_point> arrival_time_;
   std::optional<Clock::time_point> first_call_time_;
   Duration call_allowance_{};
   std::string authorization_;

@@ -109,9 +109,14 @@ Connection::Clock::time_point Connection::GetLastReceiveTime() {
   return Clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
+bool Connection::HasUnreadInput() {
+  pollfd descriptor{.fd = stream_.socket().native_handle(), .events = POLLIN};
+  return read_buffer_.size() > 0 || ::poll(&descriptor, 1, 0) > 0;
+}
+
 AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
   return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle(),
-          arrival_time = arrival_time_](Duration min_delay) {
+          arrival_time = arrival_time_.value_or(Clock::now())](Duration min_delay) {
     return Clock::now() - arrival_time >= min_delay &&
            (owner.expired() || !IsSocketConnected(socket_descriptor));
   };
