@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from fault_cluster import make_put, poll_until, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 ROLES = ["log", "log", "log", "forest", "shard"]
 LOG_NODES, FOREST_NODE, SHARD_NODE = [0, 1, 2], 3, 4
@@ -151,3 +152,18 @@ def test_recovery_recomputes_tree_of_log_with_foreign_delta(make_cluster):
     link_ids = list_link_ids(cluster, "/v1/links")
     assert len(link_ids) == LAST_VERSION
     assert list_link_ids(cluster, "/v1/tree/links") == link_ids
+
+
+@mark_known_issue("0.2.0 recomputes the forest only if the log's updates have been truncated")
+def test_previous_release_serves_after_recovery_that_recomputes_tree(make_cluster):
+    cluster, leader = store_foreign_delta_with_previous_release(make_cluster)
+    survivors = [leader, FOREST_NODE, SHARD_NODE]
+    cluster.binary = str(BINARY)
+    for result in (cluster.plan_recovery(survivors), *map(cluster.apply_plan, survivors)):
+        assert result.returncode == 0, result.stderr
+    cluster.binary = str(PREVIOUS_RELEASE_BINARY)
+    cluster.start_nodes(survivors)
+    is_serving = poll_until(
+        lambda: cluster.send_request(FOREST_NODE, "/v1/tree")[0] == 200, timeout_s=8
+    )
+    check_promise(is_serving, "release 0.2.0 answers no read")
