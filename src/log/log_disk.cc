@@ -25,7 +25,7 @@ void LogDisk::Recover(bool erases_log, std::function<void(StoredLog)> callback) 
       }));
 }
 
-void LogDisk::Write(WriteBatch batch, bool rewrites_metadata,
+void LogDisk::Write(WriteBatch batch, LogDamage damage,
                     std::function<void(const WriteBatch*)> callback) {
   struct Job {
     WriteBatch batch;
@@ -35,9 +35,10 @@ void LogDisk::Write(WriteBatch batch, bool rewrites_metadata,
   is_writing_ = true;
   runtime_.RunInBackground(
       Lane::kUrgentDisk,
-      [store = store_, job, rewrites_metadata, reserved_bytes = reserved_bytes_] {
+      [store = store_, job, damage, reserved_bytes = reserved_bytes_] {
         try {
-          job->is_written = (!rewrites_metadata || store->RewriteMetadata()) &&
+          store->CloseSegmentsThrough(damage.corrupt_segment);
+          job->is_written = (!damage.has_corrupt_metadata || store->RewriteMetadata()) &&
                             store->Write(job->batch, reserved_bytes);
         } catch (const IoError& error) {
           throw IoError(fmt::format(
@@ -47,6 +48,7 @@ void LogDisk::Write(WriteBatch batch, bool rewrites_metadata,
       },
       lifetime_.Guard([this, job, callback = std::move(callback)] {
         byte_count_ = store_->GetByteCount();
+        first_segment_ = store_->GetFirstSegment();
         if (!job->batch.removed_files.empty()) {
           runtime_.RunInBackground(
               Lane::kCompute,

@@ -17,14 +17,15 @@ class LogDisk {
   // False during a write, and for a moment after one that found no space.
   bool CanWrite() const { return !is_writing_; }
   // `callback` gets null if there was no space. A failed write or fsync terminates the node.
-  // `rewrites_metadata` adds a SegmentStore::RewriteMetadata.
-  void Write(WriteBatch batch, bool rewrites_metadata,
-             std::function<void(const WriteBatch*)> callback);
+  // It first rewrites corrupt metadata, and appends to no corrupt segment.
+  void Write(WriteBatch batch, LogDamage damage, std::function<void(const WriteBatch*)> callback);
 
   // Reads the evicted payloads, up to the first record that is missing or corrupt.
   void Load(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback);
 
   uint64_t byte_count() const { return byte_count_; }
+  // As SegmentStore::GetFirstSegment after the last write.
+  uint64_t first_segment() const { return first_segment_; }
 
  private:
   Runtime& runtime_;
@@ -32,6 +33,7 @@ class LogDisk {
   const std::shared_ptr<SegmentStore> store_;  // Used on Lane::kUrgentDisk only.
   bool is_writing_ = false;
   uint64_t byte_count_ = 0;
+  uint64_t first_segment_ = 0;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,7 @@
 #include "log/log_scrubber.h"
 
+#include <ranges>
+
 #include "io/logging.h"
 #include "log/segment_format.h"
 #include "log/synced_end.h"
@@ -88,6 +90,7 @@ Scrubber::Step LogScrubber::CreateStep() {
   };
   if (is_in_segment(first_index - 1)) start.offset = GetEndOffset(log_.GetEntry(first_index - 1));
   last_step_index_ = first_index;
+  last_step_segment_ = start.segment;
   while (is_in_segment(last_step_index_ + 1) &&
          GetEndOffset(log_.GetEntry(last_step_index_)) < start.offset + kStepBytes) {
     ++last_step_index_;
@@ -100,36 +103,46 @@ Scrubber::Step LogScrubber::CreateStep() {
 
 void LogScrubber::HandleCorruption(const std::string& cause) {
   if (last_step_index_ == 0) {
-    has_corrupt_metadata_ = true;
+    damage_.has_corrupt_metadata = true;
     LogWarning(runtime_, "the scrub found that log/{}; rewriting it from memory", cause);
   } else if (last_step_index_ > log_.GetSnapshotIndex()) {
     // Otherwise a compaction may have removed the segment during the step.
-    RecordCorruptRecords(last_step_index_, fmt::format("the scrub found that log/{}", cause));
+    RecordCorruptSegment(last_step_segment_, fmt::format("the scrub found that log/{}", cause));
   }
   StartScrubber();
 }
 
 void LogScrubber::RecordCorruptEntry(LogIndex index) {
-  RecordCorruptRecords(index, fmt::format("a read found that log/{} is corrupt at offset {}",
-                                          GetSegmentName(log_.GetEntry(index).location.segment),
-                                          log_.GetEntry(index).location.offset));
+  const auto [segment, offset] = log_.GetEntry(index).location;
+  RecordCorruptSegment(segment, fmt::format("a read found that log/{} is corrupt at offset {}",
+                                            GetSegmentName(segment), offset));
 }
 
-void LogScrubber::RecordCorruptRecords(LogIndex last_index, std::string_view cause) {
-  if (last_index <= corrupt_index_) return;
-  corrupt_index_ = last_index;
+void LogScrubber::RecordCorruptSegment(uint64_t number, std::string_view cause) {
+  if (number <= damage_.corrupt_segment) return;
+  damage_.corrupt_segment = number;
   WriteLogLine(Severity::kError, runtime_.GetAddress(),
                fmt::format("{}. Keep this node running until it has fetched the records from the "
-                           "leader, or has truncated its log past index {}",
-                           cause, last_index));
+                           "leader, or has truncated its log past that file",
+                           cause));
 }
 
-void LogScrubber::HandleMetadataRewrite() { has_corrupt_metadata_ = false; }
+void LogScrubber::HandleMetadataRewrite() { damage_.has_corrupt_metadata = false; }
 
-void LogScrubber::HandleDurableSnapshot(LogIndex index) {
-  if (corrupt_index_ == 0 || index < corrupt_index_) return;
-  corrupt_index_ = 0;
+void LogScrubber::HandleFirstSegment(uint64_t number) {
+  if (damage_.corrupt_segment == 0 || number <= damage_.corrupt_segment) return;
+  damage_.corrupt_segment = 0;
   LogInfo(runtime_, "the log is truncated past its corrupt records");
+}
+
+LogIndex LogScrubber::FindLastCorruptIndex() const {
+  const LogIndex first_index = log_.GetSnapshotIndex() + 1;
+  if (damage_.corrupt_segment == 0 || log_.durable_index() < first_index) return 0;
+  const auto indexes = std::views::iota(first_index, log_.durable_index() + 1);
+  const auto end = std::ranges::partition_point(indexes, [this](LogIndex index) {
+    return log_.GetEntry(index).location.segment <= damage_.corrupt_segment;
+  });
+  return end == indexes.begin() ? 0 : *(end - 1);
 }
 
 }  // namespace spantree

@@ -1,11 +1,12 @@
 // Verifies a log member's files in the background, and remembers the damage until it is removed.
 //
 // The metadata (the files term, snapshot and end) is also in memory, so the member rewrites it. A
-// record is only on disk: a repair from the leader replaces it, or a compaction drops it.
+// record is only on disk: a repair from the leader replaces it, or a compaction removes its
+// whole segment, since the damage can also be the loss of that file.
 #pragma once
 
 #include "io/scrubber.h"
-#include "raft/raft_log.h"
+#include "log/segment_store.h"
 
 namespace spantree {
 
@@ -18,26 +19,26 @@ class LogScrubber {
   // A read has failed for the entry at `index`.
   void RecordCorruptEntry(LogIndex index);
   void HandleMetadataRewrite();
-  // A snapshot through `index` is durable, so a restart reads no earlier record.
-  void HandleDurableSnapshot(LogIndex index);
+  // A restart reads no segment below `number`.
+  void HandleFirstSegment(uint64_t number);
 
-  bool has_corrupt_metadata() const { return has_corrupt_metadata_; }
-  // A snapshot through this index drops all known corrupt records. 0 if there is none.
-  LogIndex corrupt_index() const { return corrupt_index_; }
+  const LogDamage& damage() const { return damage_; }
+  // Returns the last retained entry that is stored in or before a corrupt segment, or 0.
+  LogIndex FindLastCorruptIndex() const;
 
  private:
   void StartScrubber();
   Scrubber::Step CreateStep();
   void HandleCorruption(const std::string& cause);
-  void RecordCorruptRecords(LogIndex last_index, std::string_view cause);
+  void RecordCorruptSegment(uint64_t number, std::string_view cause);
 
   Runtime& runtime_;
   const RaftLog& log_;
   const std::function<bool()> is_active_;
   const Duration pass_interval_;
   LogIndex last_step_index_ = 0;  // Of the last entry of the last step; 0 between passes.
-  bool has_corrupt_metadata_ = false;
-  LogIndex corrupt_index_ = 0;
+  uint64_t last_step_segment_ = 0;
+  LogDamage damage_;
   std::optional<Scrubber> scrubber_;
 };
 

@@ -110,7 +110,7 @@ std::string Replica::DescribeWait() const {
 }
 
 void Replica::RepairScrubbedFiles() {
-  if (scrubber_.corrupt_index() == 0) return;
+  if (scrubber_.damage().corrupt_segment == 0) return;
   runtime_.Schedule(Duration(0), lifetime_.Guard([this] {
     if (sequencer_) sequencer_->RedirectAll({});
     context_.restart_replica(LogValidity::kMustRejoin);
@@ -129,9 +129,8 @@ LogStatus Replica::GetStatus() const {
       (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry) +
       raft_.log().prefix_bytes();
   status.fetched_bytes = distributor_.exchange().GetFetchedBytes();
-  const LogIndex corrupt_index = std::min(scrubber_.corrupt_index(), raft_.log().GetLastIndex());
-  status.has_corrupt_file = corrupt_index > 0 || scrubber_.has_corrupt_metadata();
-  if (corrupt_index > raft_.log().GetSnapshotIndex()) {
+  status.has_corrupt_file = scrubber_.damage() != LogDamage();
+  if (const LogIndex corrupt_index = scrubber_.FindLastCorruptIndex()) {
     status.corrupt_version = GetLogHeader(raft_.log(), corrupt_index).version;
   }
   status.min_slot_version = committed_.min_slot_version();
@@ -337,7 +336,7 @@ void Replica::CompactLog() {
   if (std::min(index, log.durable_index()) <= base.index) return;
   const LogHeader last = GetLogHeader(log, std::min(index, log.durable_index()));
   if (last.version == base.version && last.epoch == base.epoch &&
-      scrubber_.corrupt_index() <= base.index && last.index - base.index < kMinCompactedCommands) {
+      scrubber_.FindLastCorruptIndex() == 0 && last.index - base.index < kMinCompactedCommands) {
     return;
   }
   std::vector<Entry> entries;
@@ -395,46 +394,42 @@ void Replica::Flush() {
 void Replica::StartWrite() {
   if (!disk_.CanWrite()) return;
   WriteBatch batch = raft_.GetWriteBatch();
-  const bool rewrites_metadata = scrubber_.has_corrupt_metadata();
-  if (batch.IsEmpty() && !rewrites_metadata) return;
-  disk_.Write(std::move(batch), rewrites_metadata,
-              [this, rewrites_metadata](const WriteBatch* durable_batch) {
-                if (durable_batch == nullptr && !is_disk_full_) {
-                  LogWarning(runtime_,
-                             "the disk is full; the log stores nothing until space is freed");
-                }
-                is_disk_full_ = durable_batch == nullptr;
-                if (is_disk_full_) return;
-                if (durable_batch->ChangesEntries()) corruption_.clear();
-                if (rewrites_metadata) scrubber_.HandleMetadataRewrite();
-                if (const auto& snapshot = durable_batch->snapshot) {
-                  scrubber_.HandleDurableSnapshot(snapshot->last_header.index);
-                }
-                raft_.HandleDurableBatch(*durable_batch);
-                UpdateTokens();  // A leader counts its own sync toward the commit.
-                raft_.EvictPayloads(context_.options.segment_bytes);
-                if (!CheckHistory()) return;
-                TrackLeadership();
-                ApplyCommittedEntries();
-                Flush();
-              });
+  const LogDamage damage = scrubber_.damage();
+  if (batch.IsEmpty() && !damage.has_corrupt_metadata) return;
+  disk_.Write(std::move(batch), damage, [this, damage](const WriteBatch* durable_batch) {
+    if (durable_batch == nullptr && !is_disk_full_) {
+      LogWarning(runtime_, "the disk is full; the log stores nothing until space is freed");
+    }
+    is_disk_full_ = durable_batch == nullptr;
+    if (is_disk_full_) return;
+    if (durable_batch->ChangesEntries()) corruption_.clear();
+    if (damage.has_corrupt_metadata) scrubber_.HandleMetadataRewrite();
+    scrubber_.HandleFirstSegment(disk_.first_segment());
+    raft_.HandleDurableBatch(*durable_batch);
+    UpdateTokens();  // A leader counts its own sync toward the commit.
+    raft_.EvictPayloads(context_.options.segment_bytes);
+    if (!CheckHistory()) return;
+    TrackLeadership();
+    ApplyCommittedEntries();
+    Flush();
+  });
 }
 
 void Replica::LoadForFollower(RaftOutput::Load load) {
-  const auto finish_load = [this, term = load.term,
-                            follower = load.follower](std::vector<Entry> entries) {
-    raft_.HandleLoadedEntries({term, follower, std::move(entries)});
+  const auto finish_load = [this](const RaftOutput::Load& result) {
+    raft_.HandleLoadedEntries(result);
     ScheduleFlush();
   };
-  LoadPayloads(std::move(load.entries), [this, finish_load](Result<std::vector<Entry>> entries) {
-    if (entries) return finish_load(std::move(*entries));
-    // Another member may have the record intact. If it does not, it must not return the leadership.
-    if (!has_yielded_for_corruption_) UseRaft(&Raft::TransferToBestSuccessor);
-    has_yielded_for_corruption_ |= raft_.IsTransferringLeadership();
-    // Raft repeats the load until a truncation lets it send a snapshot instead.
-    runtime_.Schedule(context_.failure_monitor.timeouts().GetResendDelay(),
-                      lifetime_.Guard([finish_load] { finish_load({}); }));
-  });
+  LoadPayloads(
+      std::move(load.entries), [this, finish_load, term = load.term,
+                                follower = load.follower](Result<std::vector<Entry>> entries) {
+        if (entries) return finish_load({term, follower, std::move(*entries)});
+        // Raft repeats the load until it steps down, or a truncation lets it send a snapshot
+        // instead.
+        runtime_.Schedule(
+            context_.failure_monitor.timeouts().GetResendDelay(),
+            lifetime_.Guard([=] { finish_load({term, follower, {}, /*is_corrupt=*/true}); }));
+      });
 }
 
 // A corrupt record only fails its read. A restart would discard all later records, of which this

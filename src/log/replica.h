@@ -115,7 +115,6 @@ class Replica {
   TimePoint next_majority_time_ = TimePoint::min();
   bool has_caught_up_ = false;
   bool is_compacting_ = false;
-  bool has_yielded_for_corruption_ = false;
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
   bool is_disk_stalled_ = false;

@@ -58,6 +58,11 @@ bool SegmentStore::RewriteMetadata() {
   return Write(batch, /*reserved_bytes=*/0);
 }
 
+uint64_t SegmentStore::GetFirstSegment() const {
+  const auto& segments = segment_list_.segments;
+  return segments.empty() ? segment_list_.GetNextNumber() : segments.front().number;
+}
+
 uint64_t SegmentStore::GetByteCount() const {
   uint64_t byte_count = 0;
   for (const LogSegment& segment : segment_list_.segments) byte_count += segment.byte_count;
@@ -180,7 +185,10 @@ void SegmentStore::StartSegment() {
 }
 
 void SegmentStore::AppendEntries(std::span<Entry> entries) {
-  if (!last_file_ || segment_list_.segments.back().byte_count >= segment_bytes_) StartSegment();
+  if (!last_file_ || segment_list_.segments.back().byte_count >= segment_bytes_ ||
+      segment_list_.segments.back().number <= max_closed_number_) {
+    StartSegment();
+  }
   LogSegment& segment = segment_list_.segments.back();
   std::string bytes;
   for (Entry& entry : entries) {

@@ -15,6 +15,14 @@
 
 namespace spantree {
 
+// What a running member has found in its files.
+struct LogDamage {
+  bool has_corrupt_metadata = false;  // The term file, the snapshot file or the synced end.
+  uint64_t corrupt_segment = 0;       // The highest number of such a segment, or 0.
+
+  friend bool operator==(const LogDamage&, const LogDamage&) = default;
+};
+
 class SegmentStore {
  public:
   SegmentStore(FileSystem& file_system, uint64_t segment_bytes, const LogOwner& owner = {})
@@ -39,7 +47,12 @@ class SegmentStore {
   // fails like Write. A repair replaces those files itself, so this has no effect during one.
   bool RewriteMetadata();
 
+  // Later entries go to a segment above `number`, so that a compaction can remove that one.
+  void CloseSegmentsThrough(uint64_t number) { max_closed_number_ = number; }
+
   uint64_t GetByteCount() const;
+  // A restart reads no segment with a lower number.
+  uint64_t GetFirstSegment() const;
 
  private:
   struct Repair {
@@ -82,6 +95,7 @@ class SegmentStore {
   EntryLocation synced_location_;    // It excludes a sync marker that is not yet durable.
   std::shared_ptr<File> last_file_;  // Null if there is no unsealed segment.
   uint64_t padded_bytes_ = 0;        // Where the zeros after the records of last_file_ end.
+  uint64_t max_closed_number_ = 0;
   std::optional<Repair> repair_;
   bool has_failed_ = false;
 };

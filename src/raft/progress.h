@@ -22,6 +22,7 @@ struct Progress {
   bool IsResponsive() const { return silent_ticks < kMaxSilentTicks; }
   // Heartbeats need no disk, so a follower with a hung or full one stays responsive.
   bool CanStoreEntries() const { return IsResponsive() && !is_storage_stalled; }
+  bool AwaitsCorruptRecord() const { return corrupt_load_index == next_index; }
   bool IsWindowFull() const {
     return inflight.size() >= kMaxInflightRequests || inflight_bytes >= kMaxInflightBytes;
   }
@@ -53,7 +54,8 @@ struct Progress {
   uint64_t acknowledged_sequence = 0;
   uint64_t confirmation_round = 0;
   uint64_t rewind_sequence = 0;
-  bool is_loading = false;  // Payloads for it are being read from disk.
+  bool is_loading = false;          // Payloads for it are being read from disk.
+  LogIndex corrupt_load_index = 0;  // The `next_index` at which the last load failed, or 0.
 
   std::deque<InflightRequest> inflight;  // Sent, and not yet durable on the follower.
   size_t inflight_bytes = 0;

@@ -67,6 +67,7 @@ struct RaftOutput {
     Term term = 0;
     NodeId follower = 0;
     std::vector<Entry> entries;
+    bool is_corrupt = false;  // Of a result: a record is unreadable, and `entries` is empty.
   };
 
   std::vector<Message> messages;

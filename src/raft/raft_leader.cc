@@ -113,6 +113,7 @@ bool Raft::NeedsRecoveryElection() const {
 
 void Raft::CheckQuorum() {
   size_t live_count = 1;
+  size_t blocked_count = 0;  // Of the live voters: those that need a record which is corrupt here.
   size_t successor_count = 0;
   // Disks that are all slow have calls in progress at the same time, and a new leader would not
   // help.
@@ -124,14 +125,18 @@ void Raft::CheckQuorum() {
     const bool is_live = progress.silent_ticks <
                          (config_.is_process_alive(follower) ? kMaxBusyTicks : kQuorumTimeoutTicks);
     live_count += is_live && MayBecomeActive(progress);
-    if (!CanSucceedLeader(progress)) continue;
+    blocked_count += is_live && MayBecomeActive(progress) && progress.AwaitsCorruptRecord();
+    if (!CanSucceedLeader(progress) || progress.AwaitsCorruptRecord()) continue;
     ++successor_count;
     idle_successor_count += progress.match_index == progress.received_index;
     if (progress.is_stopping) continue;
     best_successor = std::max(
         best_successor, std::optional(std::tuple(is_live, progress.received_index, follower)));
   }
+  // Without a commit, no truncation can drop that record. A successor may have it intact.
+  const bool is_blocked = live_count - blocked_count < GetQuorumSize() && best_successor;
   const bool must_step_down = live_count < GetQuorumSize() || NeedsRecoveryElection() ||
+                              is_blocked ||
                               (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
                               (is_storage_stalled_ && idle_successor_count >= GetQuorumSize());
   if (!must_step_down) return;
@@ -322,6 +327,7 @@ void Raft::HandleLoadedEntries(const RaftOutput::Load& load) {
   if (!IsLeader() || load.term != term() || !followers_.contains(load.follower)) return;
   Progress& progress = followers_.at(load.follower);
   progress.is_loading = false;
+  progress.corrupt_load_index = load.is_corrupt ? progress.next_index : 0;
   if (!load.entries.empty() && load.entries.front().header.index == progress.next_index &&
       progress.next_index > log_.GetSnapshotIndex()) {
     SendEntries(load.follower, progress, load.entries);

@@ -164,13 +164,21 @@ TEST(OfflineRecoveryTest, EmptiedNodeJoinsTheSuccessorOfARunningGeneration) {
   const NodeId gateway = scenario.AddNode(NodeRoles());
   scenario.world().RunFor(2s);
   scenario.cluster().SetUncheckedNodes({0, 1, gateway});
+  scenario.world().Isolate(std::vector<NodeId>{2});
   RecoverNodes(scenario.cluster(), {2});
   const Version version = scenario.CommitRandomRequests(1);
   scenario.WriteUnchecked(gateway);
+  scenario.client().HealNetwork();
   scenario.RejoinNode(gateway);
-  scenario.WaitUntilHealthy();
+  scenario.world().RunFor(10s);
   EXPECT_TRUE(scenario.Export(gateway, version));
-  scenario.WriteUnchecked(0);
+  EXPECT_THAT(scenario.monitor().status().problems,
+              testing::ElementsAre(testing::HasSubstr("still has a leader")));
+  const Result<VersionRange> write = scenario.WriteOnce(0, scenario.generator().DrawUpdates());
+  ASSERT_EQ(GetErrorCode(write), wire::UNAVAILABLE);
+  EXPECT_THAT(write.error().message, testing::HasSubstr("node 2 has been recovered without it"));
+  scenario.StopNodes({0, 1});
+  scenario.WaitUntilHealthy();
 }
 
 // Node 1 has a write that the plan gives up, in its log and in its checkpoints.

@@ -11,7 +11,7 @@
 namespace spantree::sim {
 namespace {
 
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 // Whether a restart could read all of the service's files.
 bool AreFilesIntact(Scenario& scenario, Address service) try {
@@ -111,6 +111,24 @@ TEST(ScrubTest, OnlyLogMemberRewritesItsMetadata) {
   }
 }
 
+TEST(ScrubTest, OnlyLogMemberLeavesADeletedSegmentUnderWrites) {
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(1));
+  config.options.log.segment_bytes = 1 << 20;
+  Scenario scenario(config);
+  scenario.CommitRandomRequests(5);
+  const auto files = scenario.GetMachine(0).disk().OpenDirectory(ServiceKind::kLog);
+  files->RemoveFile(GetSegmentName(ListSegmentNumbers(*files).back()));
+  files->SyncDirectory();
+  for (const Duration end_time = scenario.world().GetTime() + 5s;
+       scenario.world().GetTime() < end_time;) {
+    scenario.CommitRandomRequests(1);
+  }
+  ASSERT_TRUE(AreFilesIntact(scenario, {0, ServiceKind::kLog}));
+  scenario.GetMachine(0).CutPower();
+  scenario.GetMachine(0).Start();
+  scenario.CheckAllLinks();
+}
+
 TEST(ScrubTest, LeaderYieldsIfItsFollowersNeedItsCorruptRecord) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(5, 1, 1));
   config.settings.set_log_member_count(5);
@@ -128,6 +146,8 @@ TEST(ScrubTest, LeaderYieldsIfItsFollowersNeedItsCorruptRecord) {
   CorruptFirstRecord(scenario, leader);
   // Every majority now needs a follower that lacks the record.
   get_follower(3).Crash();
+  scenario.StartWrites(leader, 1);
+  scenario.world().RunFor(50ms);  // The leader now has an entry that it cannot commit.
   get_follower(1).Start();
   get_follower(2).Start();
   scenario.CheckAllLinks();
