@@ -6,6 +6,7 @@
 #include "graph/check.h"
 #include "log/log_options.h"
 #include "log/lost_versions.h"
+#include "log/segment_format.h"
 #include "log/segment_store.h"
 #include "log/timeline_state.h"
 #include "recovery/log_replay.h"
@@ -97,14 +98,17 @@ std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySu
 void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
                                 bool is_chosen) {
   const NodeId node = source.node().id();
-  if (source.log().history().last_position().index() == 0) {
+  const auto checkpoints = ListLaterCheckpoints(survivors, source.log().last_version());
+  // Only a log that was never truncated starts there, so no node needs to have a checkpoint.
+  const bool is_untruncated = source.log_corruption().starts_with(GetSegmentName(1));
+  if (source.log().history().last_position().index() == 0 &&
+      !(is_untruncated && checkpoints.empty())) {
     throw InputError(fmt::format(
         "the log of node {} has no readable entry ({}), and the survivors do not have checkpoints "
         "of all slots at one version; add the directories of further log members or shard nodes, "
         "restore the damaged file, or restore a backup into a new cluster",
         node, source.log_corruption()));
   }
-  const auto checkpoints = ListLaterCheckpoints(survivors, source.log().last_version());
   if (is_chosen || checkpoints.empty()) return;
   const auto& [holder, checkpoint] = *checkpoints.begin();
   throw InputError(fmt::format(

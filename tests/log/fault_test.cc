@@ -130,13 +130,14 @@ TEST_F(FaultTest, BitFlipFoundWhileRunningIsRepairedFromPeers) {
   const size_t offset = files.at(GetSegmentName(1)).find(MakeWrite(1).encoded_updates);
   GetDisk(0).FlipBit(ServiceKind::kLog, GetSegmentName(1), offset + 1);
   EXPECT_EQ(cluster.ReadLinkIds(), link_ids);
+  cluster.network().Partition(std::vector<NodeId>{1, 2}, std::vector{cluster.GetClientNode()});
+  EXPECT_EQ(GetErrorCode(cluster.Read({})), wire::UNAVAILABLE);
   EXPECT_TRUE(cluster.GetService(0).GetStatus().has_corrupt_file);
 
   cluster.GetMachine(0).Execute([&] { cluster.GetService(0).RepairScrubbedFiles(); });  // A permit.
   cluster.world().RunFor(1s);
   cluster.WaitUntilSettled();
   EXPECT_EQ(cluster.GetMachine(0).incarnation(), 0);
-  cluster.network().Partition(std::vector<NodeId>{1, 2}, std::vector{cluster.GetClientNode()});
   const ReadResult result = cluster.Read({}).value();
   EXPECT_EQ(result.updates.at(0).encoded_updates, MakeWrite(1).encoded_updates);
 }

@@ -68,11 +68,11 @@ def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
 
     cluster.replace_disk(0, old_disk)
     cluster.add_partition([0], [1, 2])
-    cluster.recover_nodes([0])
+    cluster.recover_beside_nodes([0], [1, 2])
     cluster.put_link(0, 3)
+    cluster.put_link(1, 4)
     cluster.set_modes({})
     cluster.wait_for_generation_contact([1, 2])
-    cluster.put_link(1, 4)
     cluster.put_link(0, 5)
     assert cluster.list_link_ids(0, range(6)) == [1, 3, 5]
     assert cluster.list_link_ids(1, range(6)) == [1, 2, 4]
@@ -222,8 +222,9 @@ def force_beside_running_majority(
     cluster.put_link(2, 2)
     image = cluster.copy_disk(2, "image", copy_as_disk_image) if hides_commit_time else None
     resolve_shared_address(monkeypatch, 3)
-    cluster.recover_nodes([0])
+    cluster.recover_beside_nodes([0], [1, 2])
     cluster.start_and_wait([3])
+    cluster.fetch_json(2)  # The pause may have caused an election.
     write(cluster)
     if image:
         cluster.kill_nodes([1, 2])
@@ -246,9 +247,9 @@ def restart_old_generation(cluster, monkeypatch):
 
 def test_empty_replacement_of_a_running_voter_does_not_replace_the_log(make_cluster, monkeypatch):
     cluster = force_beside_running_majority(make_cluster, monkeypatch)
+    cluster.put_link(2, 4)
     cluster.set_modes({})
     cluster.wait_for_generation_contact([1, 2])
-    cluster.put_link(2, 4)
     cluster.put_link(3, 5)
     assert cluster.list_link_ids(2, range(6)) == [1, 2, 3, 4]
     assert cluster.list_link_ids(0, range(2, 6)) == [5]
@@ -344,12 +345,17 @@ def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(
         wait_for_truncation(2, version)
     image = cluster.copy_disk(4, "image", copy_as_disk_image)
     resolve_shared_address(monkeypatch, 3)
+    # The proxy cuts off only peers, and the command refuses if it reaches a node that serves.
+    for node in (1, 2, 4):
+        cluster.pause_node(node)
     if is_checkpoint_in_both_histories:
         assert "for slots 0" in cluster.plan_recovery([0]).stderr
         # The plan lists node 4, which never applies it.
         cluster.recover_nodes([0], cluster.copy_disk(4, "copy"), waits=False)
     else:
         cluster.recover_nodes([0])
+    for node in (1, 2, 4):
+        cluster.resume_node(node)
     cluster.start_nodes([3])
     cluster.put_link(2, 3)
     # As if they had crashed before node 4 stored anything of link 3.

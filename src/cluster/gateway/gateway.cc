@@ -84,10 +84,10 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   for (const NodeId peer : status_.ListSupersededPeers(runtime().GetTime())) {
     report.add_superseded_nodes(peer);
   }
-  // Only the reply to a notice counts, since that shows who runs at the node's address.
+  // Only a reply counts, since that shows who runs at the node's address.
   for (const auto& [peer, generation_id] : status_.ListSuccessorPeers(runtime().GetTime())) {
     for (const wire::NodeInfo& node : placement().nodes()) {
-      if (GetAliasId(node.address()) != peer) continue;
+      if (peer != GetAliasId(node.address()) && peer != node.id()) continue;
       wire::RecoveredNode& entry = *report.add_recovered_nodes();
       entry.set_node(node.id());
       entry.set_generation_id(generation_id);
