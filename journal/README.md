@@ -157,6 +157,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [own-gains](own-gains.md): The gain of each optimization by itself
 - [ci-time](ci-time.md): The duration of the builds, tests and linters
 - [cost-of-corrections](cost-of-corrections.md): The timing against d7e3101
+- [liveness-simulation](liveness-simulation.md): A simulation that never repairs the failed nodes
 
 ## Reviews
 
@@ -173,37 +174,52 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 One entry per bug: who found it, how it showed, its cause, its fix, its test and its cost.
 
+- [bug-abandoned-copy-deletes-other-links](bug-abandoned-copy-deletes-other-links.md): The keys of an abandoned copy were deleted by the next one
 - [bug-abandoned-paths-fill-short-queue](bug-abandoned-paths-fill-short-queue.md): Abandoned paths still starved others on a busy machine
 - [bug-abandoned-paths-starve-others](bug-abandoned-paths-starve-others.md): Long paths without a client starved other paths
 - [bug-abandoned-write-sent-to-next-leader](bug-abandoned-write-sent-to-next-leader.md): A disconnected client's write applied after its next write
-- [bug-aborted-upgrade-spreads-origin](bug-aborted-upgrade-spreads-origin.md): After an aborted upgrade, the next one rejected every checkpoint
 - [bug-aborted-exports-hold-capacity](bug-aborted-exports-hold-capacity.md): Closed exports made a running one fail
+- [bug-aborted-upgrade-spreads-origin](bug-aborted-upgrade-spreads-origin.md): After an aborted upgrade, the next one rejected every checkpoint
 - [bug-aggregate-rows-become-links](bug-aggregate-rows-become-links.md): Further rows of aggregates were stored as links
+- [bug-anonymous-connections-block-clients](bug-anonymous-connections-block-clients.md): Connections without a token could take all connections of a node
 - [bug-backup-and-restore-accept-mismatches](bug-backup-and-restore-accept-mismatches.md): `backup` and `restore` accepted two mismatches
 - [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
 - [bug-blocked-exit-message](bug-blocked-exit-message.md): A node did not exit while standard error was blocked
+- [bug-btrfs-snapshot-is-no-copy](bug-btrfs-snapshot-is-no-copy.md): A node served an old version from a btrfs snapshot
 - [bug-bulk-backoff-lost-at-election](bug-bulk-backoff-lost-at-election.md): A new leader forgot the backoff between bulk runs
 - [bug-bulk-commit-timer-ends](bug-bulk-commit-timer-ends.md): A bulk run was never committed
 - [bug-bulk-memory-overrun](bug-bulk-memory-overrun.md): A bulk run exceeded the memory limit
 - [bug-bulk-run-ends-while-puts-await-memory](bug-bulk-run-ends-while-puts-await-memory.md): Bulk runs ended at their idle timeout while the client had rows to send
 - [bug-bulk-write-invisible](bug-bulk-write-invisible.md): Reads missed bulk writes that had got status 200
 - [bug-ca-replacement-fails-writes](bug-ca-replacement-fails-writes.md): The replacement of the CA lost messages, and an untrusted peer kept receiving
+- [bug-cancelled-commit-skips-standby](bug-cancelled-commit-skips-standby.md): A cancelled wait counted as the standby's confirmation
 - [bug-census-waits-for-removed-nodes](bug-census-waits-for-removed-nodes.md): A restart waited for nodes whose removal was complete
 - [bug-certificate-reload-under-backlog](bug-certificate-reload-under-backlog.md): A new certificate lost messages that were in transit
 - [bug-checker-hides-bulk-status](bug-checker-hides-bulk-status.md): The history checker could not see a wrong 200 for a bulk request
 - [bug-checker-proxies-cause-timeouts](bug-checker-proxies-cause-timeouts.md): The history checker's proxies caused the timeouts that it reported
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
+- [bug-clone-replaces-connector](bug-clone-replaces-connector.md): The connector of a physical clone replaced that of the original
 - [bug-closed-standard-input](bug-closed-standard-input.md): `import -` hung if its standard input was closed
+- [bug-closed-write-after-pause](bug-closed-write-after-pause.md): A write whose client had disconnected applied after its node was paused
+- [bug-colliding-ids-stop-epochs](bug-colliding-ids-stop-epochs.md): Ids that collide in a hash table stopped the epochs
+- [bug-color-taken-for-comment](bug-color-taken-for-comment.md): A hexadecimal color was refused as a comment
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer
+- [bug-commands-ignore-timeout](bug-commands-ignore-timeout.md): Commands waited 30 s for a paused node, whatever `--timeout` was
+- [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority
 - [bug-compaction-stalls-raft](bug-compaction-stalls-raft.md): A compaction of the log stalled its Raft thread
 - [bug-concurrent-look-alikes](bug-concurrent-look-alikes.md): Two concurrent writes stored look-alike spellings as two sites
 - [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other
 - [bug-connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle connections ended a node that had few descriptors
+- [bug-connector-acts-as-synchronous-standby](bug-connector-acts-as-synchronous-standby.md): The connector stood in for the synchronous standby
+- [bug-connector-retries-oversized-write](bug-connector-retries-oversized-write.md): The connector repeated a request that was too large for a node
+- [bug-connector-search-path](bug-connector-search-path.md): The connector could run other roles' code
 - [bug-console-after-forced-recovery](bug-console-after-forced-recovery.md): The console kept lost answers after a forced recovery
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
 - [bug-constant-cost-ignores-separator](bug-constant-cost-ignores-separator.md): `--cost` ignored `--decimal-separator`
 - [bug-copied-local-cluster-stops-original](bug-copied-local-cluster-stops-original.md): A copy of a grown local cluster stopped its original
+- [bug-copy-invalidates-own-slot](bug-copy-invalidates-own-slot.md): A copy invalidated its own replication slot
 - [bug-copy-lists-original-urls](bug-copy-lists-original-urls.md): A copied local cluster listed the URLs of the original
+- [bug-corrupt-read-stops-log](bug-corrupt-read-stops-log.md): Reading a corrupt record stopped the log
 - [bug-cost-title-rules-differ](bug-cost-title-rules-differ.md): Files and Python recognized different currencies in a cost title
 - [bug-cpp-client-floor-after-forced-recovery](bug-cpp-client-floor-after-forced-recovery.md): The C++ client's floor passed the versions that a forced recovery had lost
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
@@ -212,97 +228,102 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-crash-after-move-needs-second-force](bug-crash-after-move-needs-second-force.md): A crash after a move needs a second forced recovery
 - [bug-crash-loop-holds-log](bug-crash-loop-holds-log.md): A node in a crash loop was never replaced, and blocked the truncation of the log
 - [bug-crash-while-keeping-checkpoint](bug-crash-while-keeping-checkpoint.md): A crash while a checkpoint was kept left its slot unloadable
-- [bug-damaged-log-passes-as-new](bug-damaged-log-passes-as-new.md): A log with a damaged first entry passed for that of a new cluster
 - [bug-damage-before-first-election](bug-damage-before-first-election.md): A new cluster never elected a leader after damage to one member's `log/end`
 - [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows
 - [bug-damaged-input-equals-valid-input](bug-damaged-input-equals-valid-input.md): Some damaged input equals valid input, and is stored
+- [bug-damaged-log-passes-as-new](bug-damaged-log-passes-as-new.md): A log with a damaged first entry passed for that of a new cluster
 - [bug-data-directory-entry-not-synced](bug-data-directory-entry-not-synced.md): The entry of an existing data directory was never synced
 - [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
+- [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
+- [bug-deposed-leader-delta](bug-deposed-leader-delta.md): A deposed leader stored the delta of its successor's updates
 - [bug-directory-sync-failures-ignored](bug-directory-sync-failures-ignored.md): Replicas moved back to a node whose directory syncs failed
+- [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
+- [bug-early-sighup-ends-node](bug-early-sighup-ends-node.md): A SIGHUP just after the start ended a node
 - [bug-election-loses-proven-capacities](bug-election-loses-proven-capacities.md): The removal of a full cluster's leader stalled
 - [bug-empty-checkpoint-lacks-tree-link](bug-empty-checkpoint-lacks-tree-link.md): The only checkpoint of a slot was accepted although it lacked a tree link
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
-- [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
-- [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
-- [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
-- [bug-force-flag-acts-twice-in-one-boot](bug-force-flag-acts-twice-in-one-boot.md): `--force-log-recovery` acted twice in one boot
-- [bug-force-flag-reuse-keeps-revision](bug-force-flag-reuse-keeps-revision.md): A second start with `--force-log-recovery` was not recorded in the cluster map
-- [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
-- [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
-- [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
-- [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
-- [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
-- [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
-- [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
-- [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
-- [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
-- [bug-shifted-row](bug-shifted-row.md): A row with one extra field was stored if its last field was empty
-- [bug-small-nodes-and-default-requests](bug-small-nodes-and-default-requests.md): Five defects of nodes with too little memory
-- [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
-- [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
-- [bug-truncated-pipe](bug-truncated-pipe.md): A pipe that ended inside its last cost stored the first digits
-- [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
-- [bug-python-split-costs-and-short-rows](bug-python-split-costs-and-short-rows.md): Python stored split costs and short rows that `import` refuses
-- [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
-- [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority
-- [bug-color-taken-for-comment](bug-color-taken-for-comment.md): A hexadecimal color was refused as a comment
-- [bug-labelled-title-taken-for-row](bug-labelled-title-taken-for-row.md): A title line with labels was refused as a row
-- [bug-python-refuses-unambiguous-inputs](bug-python-refuses-unambiguous-inputs.md): Python refused three inputs that d7e3101 stored
-- [bug-export-saved-with-crlf](bug-export-saved-with-crlf.md): An export lost its markers when it was saved with CRLF
+- [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
+- [bug-equal-node-cannot-replace-full-node](bug-equal-node-cannot-replace-full-node.md): An equal node could not replace a nearly full one
+- [bug-errors-omit-full-log-disks](bug-errors-omit-full-log-disks.md): Errors did not name completely full log disks
+- [bug-errors-repeat-secrets](bug-errors-repeat-secrets.md): Error messages repeated tokens and passwords
+- [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
 - [bug-export-lacks-error-line](bug-export-lacks-error-line.md): A failed export command left a CSV that `import` accepted
+- [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
+- [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
+- [bug-export-saved-with-crlf](bug-export-saved-with-crlf.md): An export lost its markers when it was saved with CRLF
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
 - [bug-export-truncated-for-http10-client](bug-export-truncated-for-http10-client.md): Behind nginx, a truncated export looked complete to an HTTP/1.0 client
+- [bug-expression-index-stops-copy](bug-expression-index-stops-copy.md): An expression index stopped every copy
+- [bug-failback-reuses-stale-slot](bug-failback-reuses-stale-slot.md): After a failback the connector used the former primary's old slot
+- [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
 - [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life
 - [bug-force-elects-other-history](bug-force-elects-other-history.md): A forced recovery elected the log of the other history
+- [bug-force-flag-acts-twice-in-one-boot](bug-force-flag-acts-twice-in-one-boot.md): `--force-log-recovery` acted twice in one boot
+- [bug-force-flag-reuse-keeps-revision](bug-force-flag-reuse-keeps-revision.md): A second start with `--force-log-recovery` was not recorded in the cluster map
 - [bug-force-flag-stays-armed](bug-force-flag-stays-armed.md): A forgotten flag forced a second recovery
+- [bug-force-flag-stays-stale](bug-force-flag-stays-stale.md): A start without `--force-log-recovery` did not re-enable the flag
 - [bug-force-flag-unrecorded-after-vote](bug-force-flag-unrecorded-after-vote.md): `--force-log-recovery` acted twice if its node stopped right after its vote
 - [bug-force-overrides-live-majority](bug-force-overrides-live-majority.md): A forced recovery erased the writes of a running majority
+- [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
 - [bug-force-reuses-versions](bug-force-reuses-versions.md): One version named two graphs after a forced recovery
+- [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-foreign-log-segment](bug-foreign-log-segment.md): The log accepted a segment of another member
 - [bug-foreign-slot-checkpoint](bug-foreign-slot-checkpoint.md): The checkpoint of another slot made the committed tree wrong
 - [bug-forest-in-the-largest-zone](bug-forest-in-the-largest-zone.md): A zone with three larger nodes got every forest replica
 - [bug-forest-replica-never-returns](bug-forest-replica-never-returns.md): A returning node never got its forest replica back
+- [bug-former-member-renames-current-logs](bug-former-member-renames-current-logs.md): A former or lagging member made the current members rename their logs
+- [bug-former-replica-never-asked](bug-former-replica-never-asked.md): A slot stayed unavailable although a former replica had its checkpoint
 - [bug-free-pages-block-repair](bug-free-pages-block-repair.md): Free pages blocked a repair
+- [bug-frozen-primary-hangs-connector](bug-frozen-primary-hangs-connector.md): A primary that had stopped responding blocked the connector
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
 - [bug-full-log-blocks-truncation](bug-full-log-blocks-truncation.md): A full log prevented the checkpoints and replacements that would free it
+- [bug-generated-column-of-child-table](bug-generated-column-of-child-table.md): A generated column of an inheritance child was not refused
 - [bug-grouped-ids-get-wrong-remedy](bug-grouped-ids-get-wrong-remedy.md): The remedy for quoted, space-grouped ids stored them as names
 - [bug-grouped-ids-taken-for-name-marker](bug-grouped-ids-taken-for-name-marker.md): Quoted ids with thousands commas were taken for an export's marker
+- [bug-grown-copy-stops-original](bug-grown-copy-stops-original.md): A node that joins the copy of a local cluster stops the original
+- [bug-half-transaction-visible](bug-half-transaction-visible.md): Half of a transaction that attached a partition was visible
 - [bug-healthy-after-failure](bug-healthy-after-failure.md): `healthy` and `settled` were true with a dead replica
 - [bug-healthy-after-report-timeout](bug-healthy-after-report-timeout.md): The status was healthy although it listed a replica as unreachable
 - [bug-healthz-false-alarms](bug-healthz-false-alarms.md): `/healthz` failed at all nodes of a cluster that served
 - [bug-host-lookup-ends-early](bug-host-lookup-ends-early.md): A node divided by zero while it resolved a peer's name
+- [bug-host-name-reads-as-time](bug-host-name-reads-as-time.md): A backup to `nas01:30` wrote a local directory
+- [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
 - [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
 - [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
 - [bug-ids-rounded-by-printf](bug-ids-rounded-by-printf.md): Ids that `%g` had rounded were merged
 - [bug-import-calls-lost-rows-stored](bug-import-calls-lost-rows-stored.md): An import called rows stored that a forced recovery had lost
+- [bug-import-exit-status](bug-import-exit-status.md): The exit status of an import invited a second application, or hid a signal
 - [bug-import-session-expires](bug-import-session-expires.md): An import's session expired before its first write
 - [bug-import-waits-for-unrequested-checkpoint](bug-import-waits-for-unrequested-checkpoint.md): An import waited for a checkpoint that nothing requested
 - [bug-init-founds-second-cluster-at-member](bug-init-founds-second-cluster-at-member.md): `cluster init` founded a second cluster at an emptied member
 - [bug-input-rules-overreach](bug-input-rules-overreach.md): New input rules misread or refused other files
 - [bug-job-key-changed-by-grouped-ids](bug-job-key-changed-by-grouped-ids.md): A job of d7e3101 was not found if its ids had thousands separators
+- [bug-labelled-title-taken-for-row](bug-labelled-title-taken-for-row.md): A title line with labels was refused as a row
 - [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving
-- [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
 - [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
 - [bug-large-delta-election-livelock](bug-large-delta-election-livelock.md): One large request caused endless elections on slow links
+- [bug-large-write-exceeds-memory](bug-large-write-exceeds-memory.md): One accepted write took every replica beyond its memory, again at each start
+- [bug-larger-node-stops-forest-replicas](bug-larger-node-stops-forest-replicas.md): A forest node with more memory stopped the other replicas
 - [bug-leader-changes-block-replacement](bug-leader-changes-block-replacement.md): Each new leader restarted the replacement timeout
+- [bug-listable-directories-and-terminal-controls](bug-listable-directories-and-terminal-controls.md): Other users could list data directories, and site names could control a terminal
+- [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
 - [bug-logged-urls-not-replaced](bug-logged-urls-not-replaced.md): A second change of the base port listed the previous URLs
 - [bug-lookups-block-member-change](bug-lookups-block-member-change.md): Frequent commands kept a dead log member from being replaced
+- [bug-lost-transactions-keep-links](bug-lost-transactions-keep-links.md): A copy kept the links of transactions that the database had lost
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
+- [bug-mapped-link-ids-collide](bug-mapped-link-ids-collide.md): Links of two sources got one id
 - [bug-mapping-limit](bug-mapping-limit.md): A node with 128 GiB of arrays ran out of mappings
 - [bug-medium-paths-refused](bug-medium-paths-refused.md): Paths of 257 to 4,096 links got 429 under moderate load
 - [bug-memory-alert-follows-refusal](bug-memory-alert-follows-refusal.md): Puts could be refused without the memory alert firing
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
+- [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
 - [bug-mixed-log-survives-upgrade](bug-mixed-log-survives-upgrade.md): A log with discarded entries was trusted once d7e3101 had appended to it
-- [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
-- [bug-former-replica-never-asked](bug-former-replica-never-asked.md): A slot stayed unavailable although a former replica had its checkpoint
-- [bug-former-member-renames-current-logs](bug-former-member-renames-current-logs.md): A former or lagging member made the current members rename their logs
-- [bug-plan-ignores-earlier-recovery](bug-plan-ignores-earlier-recovery.md): The plan showed no loss for a log that an earlier recovery had discarded
 - [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
 - [bug-move-gives-memory-full](bug-move-gives-memory-full.md): An import that outgrew a small forest node exceeded its limit and got `memory_full`
 - [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s
@@ -313,12 +334,14 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
 - [bug-node-above-limit-proves-capacity](bug-node-above-limit-proves-capacity.md): A node above its memory limit counted as proven capacity
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
+- [bug-offset-precedes-pending-write](bug-offset-precedes-pending-write.md): A source's offset was returned before two kinds of write were visible
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
-- [bug-btrfs-snapshot-is-no-copy](bug-btrfs-snapshot-is-no-copy.md): A node served an old version from a btrfs snapshot
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
-- [bug-simulator-misses-commits-of-returned-nodes](bug-simulator-misses-commits-of-returned-nodes.md): The simulator's model missed the commits that returned nodes delivered
+- [bug-open-source-hangs-at-exit](bug-open-source-hangs-at-exit.md): A Python program with an open source never exited
+- [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
+- [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
 - [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
 - [bug-padded-header-hides-row-names](bug-padded-header-hides-row-names.md): A header with trailing spaces disabled the check for row names
 - [bug-padding-taken-for-empty-field](bug-padding-taken-for-empty-field.md): The padding of a text table was taken for an empty field
@@ -327,53 +350,86 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-paused-node-loses-forest](bug-paused-node-loses-forest.md): A paused node of a full cluster did not get its forest replica back
 - [bug-paused-node-supersedes-recovery](bug-paused-node-supersedes-recovery.md): A paused node stopped the cluster after a forced recovery
 - [bug-peak-memory-of-parent](bug-peak-memory-of-parent.md): The peak memory in the status was that of the parent process
+- [bug-pending-detach-adds-links](bug-pending-detach-adds-links.md): Rows of a partly detached partition became links
+- [bug-pipelined-closed-write](bug-pipelined-closed-write.md): An abandoned write applied late if it was pipelined behind a large request
+- [bug-pipes-and-atomic-reruns](bug-pipes-and-atomic-reruns.md): Three inputs of `import` took the wrong path
+- [bug-plan-hides-loss-in-member-change](bug-plan-hides-loss-in-member-change.md): A recovery plan showed no loss after a member change
+- [bug-plan-ignores-earlier-recovery](bug-plan-ignores-earlier-recovery.md): The plan showed no loss for a log that an earlier recovery had discarded
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): A transfer of the leadership gave writes an unknown outcome
+- [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others
 - [bug-proxy-json-error-not-retried](bug-proxy-json-error-not-retried.md): The commands took a proxy's JSON error for a node's
+- [bug-put-links-skips-lost-rows](bug-put-links-skips-lost-rows.md): `put_links` succeeded although a forced recovery had lost some of its rows
 - [bug-puts-outrun-memory](bug-puts-outrun-memory.md): Stored puts outran the memory, and ended a node at every start
 - [bug-python-callback-hang](bug-python-callback-hang.md): A callback could stop a batch writer for good
 - [bug-python-checks-too-narrow](bug-python-checks-too-narrow.md): Python stored a delete, mixed units and widened floats
 - [bug-python-converted-values](bug-python-converted-values.md): Edge keys were stored as costs, and float32 costs with more digits
+- [bug-python-error-repeats-token-file](bug-python-error-repeats-token-file.md): Python's error for a missing token file repeated its value
+- [bug-python-guesses-table-texts](bug-python-guesses-table-texts.md): Python stored ambiguous texts of a table
 - [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
 - [bug-python-ignores-row-damage](bug-python-ignores-row-damage.md): Python stored rows that the CSV reader refuses
+- [bug-python-leaked-locks](bug-python-leaked-locks.md): Ctrl-C deadlocked a batch writer on Python 3.14
+- [bug-python-leaks-sessions](bug-python-leaks-sessions.md): Python leaked a session for each write that could not close an abandoned one
 - [bug-python-mapping-disables-checks](bug-python-mapping-disables-checks.md): Python stored mixed currencies if the cost was mapped
 - [bug-python-node-selection](bug-python-node-selection.md): The Python client failed although one of its endpoints could answer
 - [bug-python-order-waits-for-callbacks](bug-python-order-waits-for-callbacks.md): The Python client's write order depended on callbacks
 - [bug-python-read-after-forced-recovery](bug-python-read-after-forced-recovery.md): The default Python client did not notice that a forced recovery lost its write
 - [bug-python-read-after-restore](bug-python-read-after-restore.md): The default Python client did not notice that a restore lost its write
 - [bug-python-refuses-ordinary-rows](bug-python-refuses-ordinary-rows.md): Python refused ordinary rows
+- [bug-python-refuses-unambiguous-inputs](bug-python-refuses-unambiguous-inputs.md): Python refused three inputs that d7e3101 stored
+- [bug-python-rules-depend-on-container](bug-python-rules-depend-on-container.md): Python's input rules depended on the container of the rows
+- [bug-python-split-costs-and-short-rows](bug-python-split-costs-and-short-rows.md): Python stored split costs and short rows that `import` refuses
 - [bug-python-symbol-title](bug-python-symbol-title.md): Python stored the column `cost %` instead of `weight`
 - [bug-python-write-errors](bug-python-write-errors.md): Errors of Python writes misstated what was stored
 - [bug-python-write-order](bug-python-write-order.md): An earlier write of the Python client overwrote a later one
 - [bug-quoted-cost-splits-site](bug-quoted-cost-splits-site.md): `--literal-names` with quoted costs stored a name in NFD as a second site
-- [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
-- [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-read-gets-410-after-forced-recovery](bug-read-gets-410-after-forced-recovery.md): A read without `min_version` got `410` after a forced recovery during a bulk run
-- [bug-refused-votes-block-election](bug-refused-votes-block-election.md): With many sessions, a short loss of the majority left the log without a leader
+- [bug-readers-with-own-rules](bug-readers-with-own-rules.md): `diff` and Python misread input that `import` reads or refuses
+- [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
+- [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
+- [bug-recomputed-forest-holds-log](bug-recomputed-forest-holds-log.md): The log was never truncated after the forest was recomputed in an idle cluster
+- [bug-recopy-never-ends](bug-recopy-never-ends.md): A long --recopy was repeated for ever
+- [bug-recovery-blocks-previous-release](bug-recovery-blocks-previous-release.md): Release 0.2.0 does not serve after a recovery that recomputes the tree
+- [bug-recovery-cannot-load-checkpoint](bug-recovery-cannot-load-checkpoint.md): A recovered cluster could not load the checkpoint that its plan relied on
+- [bug-recovery-discards-checkpoints](bug-recovery-discards-checkpoints.md): A recovery from a damaged log discarded intact checkpoints
+- [bug-recovery-leaves-endless-drain](bug-recovery-leaves-endless-drain.md): A drain never ended after a recovery
+- [bug-recovery-reuses-future-versions](bug-recovery-reuses-future-versions.md): Two recoveries reused versions that were ahead of the clock
+- [bug-recreated-slot-skips-changes](bug-recreated-slot-skips-changes.md): A slot that was created after a failover made the connector skip changes
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
+- [bug-refused-votes-block-election](bug-refused-votes-block-election.md): With many sessions, a short loss of the majority left the log without a leader
 - [bug-remount-after-failed-sync](bug-remount-after-failed-sync.md): The remedy for a failed sync omitted the remount
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
 - [bug-removal-confirmations-lost](bug-removal-confirmations-lost.md): An election after a removal discarded its confirmations
+- [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
 - [bug-removal-waits-for-full-substitute](bug-removal-waits-for-full-substitute.md): The removal of a dead node never ended if its substitute was nearly full
 - [bug-removed-disk-counts-as-image](bug-removed-disk-counts-as-image.md): A removed node's disk and one disk image can lose a write
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-renamed-checkpoints-of-continuing-history](bug-renamed-checkpoints-of-continuing-history.md): The continuing history lost all replicas of its slots
 - [bug-repeated-plan-chooses-old-log](bug-repeated-plan-chooses-old-log.md): A repeated recovery plan found no checkpoint of a slot
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
+- [bug-replaced-copy-keeps-sessions](bug-replaced-copy-keeps-sessions.md): A replaced connector kept the sessions of its copy
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
+- [bug-reply-reveals-write-before-epoch](bug-reply-reveals-write-before-epoch.md): Replies revealed writes before their epoch, or made all reads wait
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
-- [bug-reprices-exceed-shard-memory](bug-reprices-exceed-shard-memory.md): Reprices took a full shard node beyond its memory limit
 - [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start
+- [bug-reprices-exceed-shard-memory](bug-reprices-exceed-shard-memory.md): Reprices took a full shard node beyond its memory limit
 - [bug-request-bodies-exceed-memory](bug-request-bodies-exceed-memory.md): Many large requests at once took a node beyond its memory limit
 - [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
-- [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others
+- [bug-request-parsing-exceeds-memory](bug-request-parsing-exceeds-memory.md): Parsing a request took a node beyond its memory limit
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
+- [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
-- [bug-restore-needs-more-memory](bug-restore-needs-more-memory.md): The backup of a full cluster did not fit into an equal one
 - [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery
+- [bug-restore-exceeds-small-memory-limit](bug-restore-exceeds-small-memory-limit.md): A restore took a very small node beyond its memory limit
+- [bug-restore-names-no-memory-remedy](bug-restore-names-no-memory-remedy.md): A restore that ran out of memory named no remedy
+- [bug-restore-needs-more-memory](bug-restore-needs-more-memory.md): The backup of a full cluster did not fit into an equal one
+- [bug-restore-returns-early](bug-restore-returns-early.md): A restore ended before the cluster was available
 - [bug-resumed-leader-supersedes-recovery](bug-resumed-leader-supersedes-recovery.md): A resumed leader supersedes a recovered cluster
 - [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
+- [bug-resumed-restore-needs-more-memory](bug-resumed-restore-needs-more-memory.md): A resumed restore did not fit where an uninterrupted one did
 - [bug-retained-log-stalls-import](bug-retained-log-stalls-import.md): The retained log stalled imports and grew in memory
+- [bug-returned-node-keeps-discarded-links](bug-returned-node-keeps-discarded-links.md): A node that had returned under 0.1.0 kept the discarded links
+- [bug-reused-sequence-drops-names](bug-reused-sequence-drops-names.md): A reused sequence got 200 without its site names being stored
 - [bug-role-exchange-deadlock](bug-role-exchange-deadlock.md): Two nodes that exchanged roles waited for each other's memory
 - [bug-role-exchange-leaves-two-replicas](bug-role-exchange-leaves-two-replicas.md): An exchange of roles could leave the forest with two replicas
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
@@ -383,75 +439,87 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-second-word-fills-empty-cell](bug-second-word-fills-empty-cell.md): The second word of a name was taken for an empty cell
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
-- [bug-session-renewal-stops-after-error](bug-session-renewal-stops-after-error.md): One error ended the renewal of a session
-- [bug-signal-hides-superseded-import](bug-signal-hides-superseded-import.md): A superseded import advised an unconditional rerun after a signal
-- [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
-- [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
-- [bug-slow-clock-hides-commit](bug-slow-clock-hides-commit.md): A clock that is behind hides a commit after a forced recovery
-- [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-sequential-writer-refused](bug-sequential-writer-refused.md): A client with one request at a time got 429
+- [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
+- [bug-session-renewal-stops-after-error](bug-session-renewal-stops-after-error.md): One error ended the renewal of a session
+- [bug-session-retries-after-lost-requests](bug-session-retries-after-lost-requests.md): Clients retried until their timeout after a forced recovery had lost requests of their session
+- [bug-shifted-row](bug-shifted-row.md): A row with one extra field was stored if its last field was empty
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
+- [bug-signal-hides-superseded-import](bug-signal-hides-superseded-import.md): A superseded import advised an unconditional rerun after a signal
+- [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
 - [bug-silent-replicas-abstain](bug-silent-replicas-abstain.md): Two correct replicas that were down lost to a wrong one
+- [bug-simulator-misses-commits-of-returned-nodes](bug-simulator-misses-commits-of-returned-nodes.md): The simulator's model missed the commits that returned nodes delivered
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
 - [bug-sixth-node-never-settles](bug-sixth-node-never-settles.md): A sixth node left the cluster unsettled for good
+- [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
 - [bug-slot-behind-small-history](bug-slot-behind-small-history.md): A slot reloaded without end behind a small history
 - [bug-slot-with-two-replicas](bug-slot-with-two-replicas.md): The log was truncated behind two copies of a slot
+- [bug-slow-clock-hides-commit](bug-slow-clock-hides-commit.md): A clock that is behind hides a commit after a forced recovery
 - [bug-slow-link-never-completes](bug-slow-link-never-completes.md): Over a slow link, a command failed at every attempt
 - [bug-slow-link-timeouts](bug-slow-link-timeouts.md): A large message on a slow link was taken for a failed peer
 - [bug-slow-node-blocks-status](bug-slow-node-blocks-status.md): One slow link made the status and the node list fail
 - [bug-slow-replica-holds-log](bug-slow-replica-holds-log.md): A slow replica held the log, and a slow link never finished a load
+- [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-slow-source-blocks-repair](bug-slow-source-blocks-repair.md): A download stayed with a slow source although a fast one had the file
+- [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
+- [bug-small-nodes-and-default-requests](bug-small-nodes-and-default-requests.md): Five defects of nodes with too little memory
+- [bug-source-skips-refused-records](bug-source-skips-refused-records.md): A source writer continued after a call that had raised
+- [bug-source-write-overtakes-failed-write](bug-source-write-overtakes-failed-write.md): A failed write applied after the same client's later write to a source
 - [bug-space-delimiter-shifts-columns](bug-space-delimiter-shifts-columns.md): The detected space delimiter shifted columns
 - [bug-space-delimiter-splits-titles](bug-space-delimiter-splits-titles.md): Titles of two words truncated site names
 - [bug-spreadsheet-labels-become-sites](bug-spreadsheet-labels-become-sites.md): A spreadsheet's labels were stored as sites
 - [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
-- [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
+- [bug-stalled-backup-overwrites-backup](bug-stalled-backup-overwrites-backup.md): A stalled backup overwrote a finished one
 - [bug-stalled-leader-disk-blocks-writes](bug-stalled-leader-disk-blocks-writes.md): A leader whose disk hung stopped all writes
 - [bug-stalled-log-reader](bug-stalled-log-reader.md): A stalled reader of standard error stopped the node
 - [bug-stalled-majority-accepts-writes](bug-stalled-majority-accepts-writes.md): A log whose majority had hung disks still accepted writes
+- [bug-stalled-member-counts](bug-stalled-member-counts.md): A member with a hung or full disk counted toward majorities that need a sync
 - [bug-stalled-pipe-signal](bug-stalled-pipe-signal.md): An import ignored signals
 - [bug-stalled-replica-not-replaced](bug-stalled-replica-not-replaced.md): A replica that answered but made no progress held the log for good
 - [bug-stalled-small-node-blocks-puts](bug-stalled-small-node-blocks-puts.md): A small forest node that reported without progress blocked the puts
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
+- [bug-standby-ends-connector](bug-standby-ends-connector.md): A switchover ended a connector with a tree table
+- [bug-status-returns-lost-version](bug-status-returns-lost-version.md): `/healthz` and `/v1/status` returned a lost version
 - [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site
+- [bug-stored-name-too-long-in-nfc](bug-stored-name-too-long-in-nfc.md): A stored name that exceeds 255 bytes in NFC was refused in writes
 - [bug-superseded-import-advises-rerun](bug-superseded-import-advises-rerun.md): A superseded import advised a rerun that applied all rows again
+- [bug-swapped-table-loses-changes](bug-swapped-table-loses-changes.md): The connector dropped all changes of a table that was swapped back
+- [bug-synchronous-failover-keeps-link](bug-synchronous-failover-keeps-link.md): The connector stored a transaction that the synchronous standby lacked
+- [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-test-ports-overlap](bug-test-ports-overlap.md): Two clusters of one test could get the same ports
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-transfer-exit-before-redirects](bug-transfer-exit-before-redirects.md): A stopping leader exited before the last writes arrived
-- [bug-transfer-to-stopping-node](bug-transfer-to-stopping-node.md): The leadership went to a node that was about to exit
 - [bug-transfer-on-slow-disks](bug-transfer-on-slow-disks.md): A leadership transfer never completed under load on slow disks
+- [bug-transfer-to-stopping-node](bug-transfer-to-stopping-node.md): The leadership went to a node that was about to exit
+- [bug-tree-table-checked-late](bug-tree-table-checked-late.md): A refused connector stopped the working one
+- [bug-tree-table-empty-after-type-change](bug-tree-table-empty-after-type-change.md): The tree table was empty after a key changed its type
+- [bug-tree-table-null-keys](bug-tree-table-null-keys.md): The tree table kept NULL keys
+- [bug-truncated-pipe](bug-truncated-pipe.md): A pipe that ended inside its last cost stored the first digits
 - [bug-truncation-exhausts-descriptors](bug-truncation-exhausts-descriptors.md): A large truncation ended the node at the descriptor limit
+- [bug-two-generations-acknowledge-writes](bug-two-generations-acknowledge-writes.md): A recovery during a partition left two clusters that acknowledged writes
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
 - [bug-unclear-errors-at-older-nodes](bug-unclear-errors-at-older-nodes.md): The clients did not say that a node was older than they are
+- [bug-unconvertible-byte-stops-connector](bug-unconvertible-byte-stops-connector.md): A byte in an unused column stopped the connector
 - [bug-unreadable-file-at-start](bug-unreadable-file-at-start.md): One unreadable file ended a node at every start
+- [bug-unusable-resume-token](bug-unusable-resume-token.md): A resume token was stranded, void or never deposited
 - [bug-unused-flag-column-refused](bug-unused-flag-column-refused.md): An unused `active` column from R or SQL was refused
 - [bug-upgrade-revives-discarded-history](bug-upgrade-revives-discarded-history.md): An upgrade revived checkpoints that a forced recovery had discarded
-- [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
-- [bug-early-sighup-ends-node](bug-early-sighup-ends-node.md): A SIGHUP just after the start ended a node
-- [bug-equal-node-cannot-replace-full-node](bug-equal-node-cannot-replace-full-node.md): An equal node could not replace a nearly full one
-- [bug-errors-omit-full-log-disks](bug-errors-omit-full-log-disks.md): Errors did not name completely full log disks
-- [bug-force-flag-stays-stale](bug-force-flag-stays-stale.md): A start without `--force-log-recovery` did not re-enable the flag
-- [bug-grown-copy-stops-original](bug-grown-copy-stops-original.md): A node that joins the copy of a local cluster stops the original
-- [bug-put-links-skips-lost-rows](bug-put-links-skips-lost-rows.md): `put_links` succeeded although a forced recovery had lost some of its rows
-- [bug-restore-exceeds-small-memory-limit](bug-restore-exceeds-small-memory-limit.md): A restore took a very small node beyond its memory limit
-- [bug-resumed-restore-needs-more-memory](bug-resumed-restore-needs-more-memory.md): A resumed restore did not fit where an uninterrupted one did
-- [bug-restore-names-no-memory-remedy](bug-restore-names-no-memory-remedy.md): A restore that ran out of memory named no remedy
-- [bug-returned-node-keeps-discarded-links](bug-returned-node-keeps-discarded-links.md): A node that had returned under 0.1.0 kept the discarded links
-- [bug-session-retries-after-lost-requests](bug-session-retries-after-lost-requests.md): Clients retried until their timeout after a forced recovery had lost requests of their session
-- [bug-status-returns-lost-version](bug-status-returns-lost-version.md): `/healthz` and `/v1/status` returned a lost version
-- [bug-stored-name-too-long-in-nfc](bug-stored-name-too-long-in-nfc.md): A stored name that exceeds 255 bytes in NFC was refused in writes
-- [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
-- [bug-url-replacement-outlives-node](bug-url-replacement-outlives-node.md): A URL replacement applied to another node after a drain
+- [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-url-becomes-local-directory](bug-url-becomes-local-directory.md): A backup to a URL wrote a local directory
+- [bug-url-replacement-outlives-node](bug-url-replacement-outlives-node.md): A URL replacement applied to another node after a drain
+- [bug-valid-renumbering-refused](bug-valid-renumbering-refused.md): Valid transactions stopped the connector
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version
 - [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md): The version gap of a forced recovery is mistaken for writes
+- [bug-version-of-another-cluster](bug-version-of-another-cluster.md): Clients took a version of another cluster or generation for their own
 - [bug-watch-joins-two-clusters](bug-watch-joins-two-clusters.md): A watch continued in another cluster at the same address
 - [bug-watch-truncated-in-partition](bug-watch-truncated-in-partition.md): A partitioned node told a watch that retained changes were gone
+- [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
 - [bug-write-queue-false-memory-full](bug-write-queue-false-memory-full.md): A queued write got `memory_full` on a half-empty cluster
 - [bug-write-queue-separates-refusals](bug-write-queue-separates-refusals.md): A sequence gap got 504 without a fault
 - [bug-write-queue-stalls-for-silent-replica](bug-write-queue-stalls-for-silent-replica.md): Writes stalled repeatedly after a small forest follower died
 - [bug-write-without-majority-applied](bug-write-without-majority-applied.md): A write just after the loss of the majority was not refused
+- [bug-wrong-cluster-accepted](bug-wrong-cluster-accepted.md): Wrong endpoints overwrote another cluster's links

@@ -3,6 +3,7 @@
 import json
 import re
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -69,13 +70,16 @@ def test_killed_import_does_not_hold_its_remaining_link_ids(start_cluster, tmp_p
 def test_session_outlasts_a_pipe_that_is_slower_than_its_timeout(start_cluster):
     cluster = start_cluster(1, "--session-timeout", "5")
     process = start_pipe(cluster)
-    session = cluster.client.fetch_json("/v1/sessions", {})["session"]
-    updates = [{"op": "delete", "link_id": 90000}]
-    body = json.dumps({"session": session, "sequence": 1, "updates": updates})
-    # A retry does not renew its session.
+
+    def does_new_session_expire():
+        session = cluster.client.fetch_json("/v1/sessions", {})["session"]
+        time.sleep(6)  # Any request would renew it.
+        updates = [{"op": "delete", "link_id": 90000}]
+        body = json.dumps({"session": session, "sequence": 1, "updates": updates})
+        return cluster.client.send_with_retries("/v1/updates", body).status == 410
+
     wait_until(
-        lambda: cluster.client.send_with_retries("/v1/updates", body).status == 410,
-        "a session has expired that was used after that of the import",
+        does_new_session_expire, "a session has expired that was used after that of the import"
     )
     output, errors = process.communicate(timeout=TIMEOUT_S)
     assert process.returncode == 0, errors

@@ -159,6 +159,7 @@ def test_only_log_member_reports_a_damaged_segment_and_recovers_once_it_is_resto
     cluster.restart_node(0)
     message = f"log/{segment.name} is corrupt at offset 24"
     wait_until(lambda: message in cluster.read_logs(), "the node reports the corruption")
+    cluster.client.fetch_json("/livez")  # The log starts before the HTTP server.
     assert send_request(cluster.endpoints[0], "/v1/tree").status == 503
     cluster.kill_node(0)
     assert segment.read_bytes() == corrupt

@@ -36,6 +36,7 @@ def import_during_crashes(cluster, crashing_nodes, tmp_path):
     assert (tree["version"], tree["total_cost"]) == (ROW_COUNT, "1000")
     (tmp_path / "kill").unlink()
     restart_exited_nodes()
+    return restart_exited_nodes
 
 
 def test_import_continues_after_a_full_bulk_run(make_cluster, tmp_path):
@@ -49,7 +50,12 @@ def test_repaired_nodes_replace_the_last_forest_replica_promptly(make_cluster, t
     flags = ["--replacement-timeout", 20, "--checkpoint-interval", 1000]
     cluster = make_cluster(4, flags=[*flags, "--max-bulk-run-updates", 200_000], uses_proxy=False)
     cluster.node_flags = {node: ["--role", "forest+shard" if node else "log"] for node in range(4)}
-    import_during_crashes(cluster, {1, 2}, tmp_path)
+    restart_exited_nodes = import_during_crashes(cluster, {1, 2}, tmp_path)
     cluster.kill_nodes([3])
-    is_accepted = poll_until(lambda: cluster.send_updates(0, make_put(1, 1, 2, 1))[0] == 200, 5)
+
+    def is_write_accepted():
+        restart_exited_nodes()  # A crash may have been in progress at the repair.
+        return cluster.send_updates(0, make_put(1, 1, 2, 1))[0] == 200
+
+    is_accepted = poll_until(is_write_accepted, 5)
     assert is_accepted, "no write succeeded within 5 s"
