@@ -29,5 +29,29 @@ the leader's check of its majority, the refusal of writes, and the choice betwee
 **Cost.** One empty log entry per SIGTERM. An exit beside a disk that has just hung waits up to 3 s for the verdict.
 In a cluster that is mixed with 0.2.0, the fixes need the leader and the stalled member to be upgraded.
 
+## Regressions of that fix
+
+**Found by** a further independent tester (a model), on real processes. Release 0.2.0 has none of them.
+
+| Situation | Result |
+|---|---|
+| The scrub's read blocks on one of five members, and two others lose power | 10 to 30 elections per second, and 97% of the writes failed. |
+| The same with one other of three members | It was never admitted, although all three stored entries. |
+| The hung member runs 0.2.0 | The leader stepped down for an election that then waited for that member's vote, so reads stopped too. |
+
+**Cause.** One flag meant both "a disk call hangs" and "cannot store". The leader read it as the second, while the election also asked whether a write was pending.
+`IsSafeWithHungDisks` ended stalled reads before it required progress.
+
+**Fix.**
+
+- The flag is set only for a full disk or a write that hangs. A member with a hung read counts toward every majority. It sends the leader a separate notice,
+  so that it is still shown as stalled, replaced, and passed over as a successor.
+- Release 0.2.0 still sets the flag for a read. So a leader that sees no storing majority appends an empty entry, and admits the member if that entry commits.
+- A leader steps down for a recovery election only if each stalled voter supports protocol version 7.
+
+**Rejected.** Not reporting a hung read would have ended the replacement of such a member. Inferring it from the follower's indexes needs a further timeout, and shows nothing in an idle log.
+
+**Cost.** A member with a hung read sends two messages per response. A leader of 0.2.0 does not learn of a hung read on an upgraded member.
+
 **Tests.** `tests/log/stalled_member_test.cc`, `RaftSimulationTest.IsSafeWithHungDisks`, `tests/simulator/liveness_test.cc`, `tests/regression/test_storing_majority.py`,
 and the [liveness mode](liveness-simulation.md).

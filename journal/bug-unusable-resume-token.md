@@ -65,6 +65,24 @@ With an incarnation one term later (`ADOPTS_ONLY_STORED_INCARNATIONS=0`) it lose
 A fourth seed showed a mistake in the fix of the orderly stop. Only the leader heard that a stopped member had returned, so a later leader still counted that member as present after it had died.
 A restarted member now tells every voter once. If that message is lost, the notice expires after its 60 s.
 
+## What a second tester found
+
+An independent tester (a model) tested the first version of these fixes on real processes.
+
+**A stale exit notice.** It found the mistake of the fourth seed too. The single message of that fix could be lost, and a member that returned with an emptied disk sent none.
+A member that may have run before now repeats it twice per second for 60 s. `LaterLeaderKnowsOfAReturnWhoseFirstNoticeWasLost` and `LaterLeaderKnowsOfAReturnWithAnEmptyDisk` show both cases.
+
+**Two wrong guesses, which stay open.** Release 0.2.0 serves in both. Up to the signal, each is identical to a case that needs the opposite choice.
+
+| Case | It is identical to | Expected failure |
+|---|---|---|
+| One of three disks is full. A follower and then the leader get SIGTERM, and the followers start. | That follower's reboot beside the full disk, which needs the deposit | `test_followers_serve_after_an_orderly_stop_beside_a_hung_disk` |
+| One member is shut down, and a needed one reboots within 60 s. If the first has lost its token too, its return may not end the wait. | The first two steps of an orderly stop | `test_majority_serves_after_a_reboot_that_follows_a_shutdown` |
+
+Passing the deposit on when its holder stops only changes which majority fails, and would favor the member with the full disk.
+The argument above shows that a token cannot be in both locations, but not that the member must guess, so the docs now list this as a known issue.
+SIGINT already lets an operator say that no reboot follows. The docs now say so, and both tests pass with it.
+
 ## Tests
 
 `token_handover_test.cc`, `resume_token_test.cc`, `tests/regression/test_storing_majority.py` (also beside release 0.2.0), and the [liveness mode](liveness-simulation.md).

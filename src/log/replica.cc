@@ -1,6 +1,7 @@
 #include "log/replica.h"
 
 #include "io/logging.h"
+#include "io/supported_protocols.h"
 #include "log/messages.h"
 
 namespace spantree {
@@ -9,6 +10,12 @@ namespace {
 // Entries without updates or deltas are compacted only in batches of this size.
 constexpr uint64_t kMinCompactedCommands = 1024;
 constexpr uint64_t kRejoiningWarningIntervalTicks = 200;
+
+bool SupportsProtocolVersion7(const wire::Placement& placement, NodeId node) {
+  return std::ranges::none_of(placement.nodes(), [node](const wire::NodeInfo& info) {
+    return info.id() == node && info.max_protocol_version() < kProtocolVersion7;
+  });
+}
 
 }  // namespace
 
@@ -49,7 +56,8 @@ RaftConfig Replica::MakeRaftConfig() {
           std::bind_front(&MemberWatcher::CountSilentTicks, &member_watcher_),
           [this](const ResumeToken& token) {
             return corruption_.empty() && history_guard_.PermitsResumption(token);
-          }};
+          },
+          [this](NodeId node) { return SupportsProtocolVersion7(committed_.placement(), node); }};
 }
 
 HostTokens Replica::LoadTokens() const {
@@ -101,7 +109,7 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
 std::string Replica::DescribeWait() const {
   std::string reason = log_comparison_.GetConflict();
   if (reason.empty()) reason = history_guard_.DescribeWait(raft_);
-  if (!is_disk_full_ && !is_disk_stalled_) return reason;
+  if (!is_disk_full_ && !IsWriteStalled()) return reason;
   return fmt::format("the disk of {} is {}, so its log cannot store a vote: {}{}{}",
                      context_.authority.DescribeNodes(std::array{runtime_.GetAddress().node}),
                      is_disk_full_ ? "full" : "stalled",
@@ -207,7 +215,14 @@ void Replica::UpdateStorageState() {
     LogWarning(runtime_, "a disk operation has not returned for {} s",
                DiskActivity::kStallTimeout.count());
   }
-  raft_.SetStorageStalled(is_disk_stalled_ || is_disk_full_);
+  raft_.SetStorageStalled(IsWriteStalled() || is_disk_full_);
+  raft_.SetReadStalled(is_disk_stalled_ && !IsWriteStalled());
+}
+
+// A write consists of several calls, so its duration alone would include disks that are only slow.
+bool Replica::IsWriteStalled() const {
+  return is_disk_stalled_ && !disk_.CanWrite() &&
+         runtime_.GetTime() - write_start_time_ >= DiskActivity::kStallTimeout;
 }
 
 // The node keeps running even as the only voter: the unreadable entries may have added others.
@@ -396,6 +411,7 @@ void Replica::StartWrite() {
   WriteBatch batch = raft_.GetWriteBatch();
   const LogDamage damage = scrubber_.damage();
   if (batch.IsEmpty() && !damage.has_corrupt_metadata) return;
+  write_start_time_ = runtime_.GetTime();
   disk_.Write(std::move(batch), damage, [this, damage](const WriteBatch* durable_batch) {
     if (durable_batch == nullptr && !is_disk_full_) {
       LogWarning(runtime_, "the disk is full; the log stores nothing until space is freed");

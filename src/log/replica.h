@@ -62,6 +62,7 @@ class Replica {
   void HandleTick();
   void UpdateMajorityTime();
   void UpdateStorageState();
+  bool IsWriteStalled() const;
   void ReportCorruption() const;
   // Why the log has no leader, or an empty text if this member does not know.
   std::string DescribeWait() const;
@@ -117,7 +118,8 @@ class Replica {
   bool is_compacting_ = false;
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
-  bool is_disk_stalled_ = false;
+  bool is_disk_stalled_ = false;  // In any call.
+  TimePoint write_start_time_;    // Of the last write.
   uint64_t tick_count_ = 0;
   LatencyHistogram<> epoch_lag_;
   Lifetime lifetime_;

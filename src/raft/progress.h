@@ -23,6 +23,7 @@ struct Progress {
   // Heartbeats need no disk, so a follower with a hung or full one stays responsive.
   bool CanStoreEntries() const { return IsResponsive() && !is_storage_stalled; }
   bool AwaitsCorruptRecord() const { return corrupt_load_index == next_index; }
+  bool IsReadStalled() const { return read_stall_ticks > 0; }
   bool IsWindowFull() const {
     return inflight.size() >= kMaxInflightRequests || inflight_bytes >= kMaxInflightBytes;
   }
@@ -40,11 +41,12 @@ struct Progress {
   bool is_recovery_voter = false;
   bool is_storage_degraded = false;
   bool is_storage_stalled = false;
+  int read_stall_ticks = 0;  // Until the last notice of a stalled read expires.
   bool is_stopping = false;
   // Empty entries that show which voters can store an entry now, or 0. A stall is reported only
   // after DiskActivity::kStallTimeout.
-  LogIndex exit_probe_index = 0;   // It follows `is_stopping`.
-  LogIndex grant_probe_index = 0;  // It follows the grant of a deposited token to this boot.
+  LogIndex exit_probe_index = 0;       // It follows `is_stopping`.
+  LogIndex admission_probe_index = 0;  // It precedes an admission of this boot that may not commit.
   int silent_ticks = 0;
 
   LogIndex next_index = 1;

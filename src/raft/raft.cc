@@ -55,6 +55,7 @@ void Raft::HandleTick() {
 
 void Raft::HandleMessage(NodeId sender, wire::RaftMessage message) {
   RecordExitNotice(sender, message);
+  RecordReadStallNotice(sender, message);
   if (HandleTokenMessage(sender, message)) return;
   if (message.term() > term() && !HasProspectiveTerm(message)) EnterTerm(message.term());
   if (message.has_vote_request()) {

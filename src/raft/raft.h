@@ -53,6 +53,8 @@ struct RaftConfig {
   std::function<int(NodeId)> count_silent_ticks = [](NodeId) { return 0; };
   // False if the application has evidence against a token that the disk covers.
   std::function<bool(const ResumeToken&)> permits_resumption = [](auto&) { return true; };
+  // False if a node runs a release that answers pre-votes although it cannot store a vote.
+  std::function<bool(NodeId)> abstains_while_stalled = [](NodeId) { return true; };
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -93,9 +95,11 @@ class Raft {
   HostTokens GetHostTokens() const;
   // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
-  // So does one whose disk is full or does not complete a read or write, once the others have
-  // nothing to store. It counts toward no majority that must store an entry or a vote.
+  // So does one whose disk is full or does not complete a write, once the others have nothing to
+  // store. It counts toward no majority that must store an entry or a vote.
   void SetStorageStalled(bool is_stalled) { is_storage_stalled_ = is_stalled; }
+  // A member whose disk does not complete a read avoids leadership likewise, but still counts.
+  void SetReadStalled(bool is_stalled) { is_read_stalled_ = is_stalled; }
   // The process is about to exit. No leader transfers its leadership to this member.
   void SetStopping();
   // Takes a committed list from another source. An older one than known_members is ignored.
@@ -159,7 +163,7 @@ class Raft {
   uint64_t StartConfirmationRound();
   uint64_t GetConfirmedRound() const;
   std::vector<NodeId> GetActiveMembers() const;
-  std::vector<NodeId> ListStalledMembers() const;
+  std::vector<NodeId> ListStalledMembers() const;  // Also those with only a stalled read.
   // Only the leader's storage is known to be degraded. It steps down once the others confirm that.
   bool MustYieldToFollowers() const;
   // True if `node` is a follower that stores what was committed 250 to 300 ms ago.
@@ -169,7 +173,7 @@ class Raft {
   std::map<NodeId, LogIndex> GetMatchIndexes() const;
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
-  // True if every majority of responsive, active voters includes one whose disk is stalled.
+  // True if every majority of responsive, active voters includes one that cannot store an entry.
   bool IsQuorumStalled() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
   // effect until the last list and an entry of this term are committed and witnessed, and a
@@ -177,7 +181,7 @@ class Raft {
   void ChangeMembers(const std::set<NodeId>& target, uint32_t max_lost_disk_count = 0);
   // It has no effect unless `successor` is a voter that keeps up, and is neither stalled nor
   // stopping, nor for 1.7 s after a failure. Only a leader that is stopping or has degraded storage
-  // itself accepts a successor with degraded storage.
+  // itself accepts a successor with degraded storage, and only the former one with a stalled read.
   void TransferLeadership(NodeId successor);
   // The same for the voter that is best suited, if there is one.
   void TransferToBestSuccessor();
@@ -253,6 +257,7 @@ class Raft {
   void AcceptSnapshot(wire::AppendRequest& request);
   void AcceptEntries(wire::AppendRequest& request);
   void RespondToLeader();
+  void SendReadStallNotice();
   void MeasureLag();
 
   // raft_handover.cc
@@ -274,10 +279,11 @@ class Raft {
   void ProposeCommand(const wire::LogCommand& command);
   LogIndex ProposeEmptyEntry();
   size_t CountStoringVoters(const FollowerPredicate& is_eligible, LogIndex min_index = 0) const;
-  bool HasStoringMajority(LogIndex min_index = 0) const;
+  bool HasStoringMajority() const;
   bool NeedsRecoveryElection() const;
   void CheckQuorum();
   void HandleAppendResponse(NodeId follower, const wire::RaftMessage& message);
+  void RecordReadStallNotice(NodeId sender, const wire::RaftMessage& message);
   void TrackBoot(NodeId follower, const wire::RaftMessage& message);
   bool IsAdmitted(const Progress& progress) const;
   bool MayBecomeActive(const Progress& progress) const;
@@ -316,10 +322,12 @@ class Raft {
   TokenHolder token_holder_;
   std::optional<Deposit> deposit_;
   std::map<NodeId, ExitNotice> exit_notices_;
-  bool needs_boot_notice_ = log_.GetLastIndex() > 0;  // An earlier boot has used this disk.
+  bool may_have_earlier_boot_ = log_.GetLastIndex() > 0;
+  uint64_t next_boot_notice_tick_ = 0;
   bool may_deposit_token_ = false;
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;
+  bool is_read_stalled_ = false;
   bool is_stopping_ = false;
   uint64_t redirect_end_tick_ = 0;  // Until then, requests for the last led term can arrive.
   uint64_t uptime_ticks_ = 0;

@@ -49,7 +49,7 @@ void Raft::ApplyLeaderSilence() {
 
 void Raft::AdvanceElectionTimer() {
   if (durable_hard_state_.term != term() && !leader_) return;
-  const bool prefers_others = IsStorageDegraded() || is_storage_stalled_;
+  const bool prefers_others = IsStorageDegraded() || is_storage_stalled_ || is_read_stalled_;
   ++elapsed_ticks_;
   ApplyLeaderSilence();
   if (elapsed_ticks_ < timeout_ticks_ + (prefers_others ? kDegradedStorageDelayTicks : 0) ||
@@ -84,7 +84,8 @@ bool Raft::HasBusyLeader() const {
   return leader_ && elapsed_ticks_ < kMaxBusyTicks && config_.is_process_alive(*leader_);
 }
 
-// A vote is written after all earlier batches. Without one, the stalled call may be a read.
+// A vote is written after all earlier batches. Without one, only the vote can show that a full disk
+// has space again.
 bool Raft::CanStoreVote() const { return !is_storage_stalled_ || GetWriteBatch().IsEmpty(); }
 
 void Raft::StartPreVote() {

@@ -10,7 +10,9 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
                  "term={} has two leaders: sender={} known_leader={}", term(), leader, *leader_);
   if (role_ != RaftRole::kFollower) BecomeFollower();
   leader_ = leader;
-  if (std::exchange(needs_boot_notice_, false)) SendBootNotices();
+  // An empty log that has missed commits can be that of an emptied disk.
+  may_have_earlier_boot_ |= log_.GetLastIndex() == 0 && request.commit_index() > 0;
+  SendBootNotices();
   RecordLeaderContact();
 
   if (request.has_snapshot()) {
@@ -85,6 +87,7 @@ void Raft::RespondToLeader() {
   }
   if (!follower_.needs_response && durable_index <= follower_.reported_index) return;
 
+  if (is_read_stalled_) SendReadStallNotice();
   wire::AppendResponse& response = *AddMessage(*leader_).mutable_append_response();
   response.set_sequence(follower_.sequence);
   response.set_confirmation_round(follower_.confirmation_round);
@@ -99,6 +102,14 @@ void Raft::RespondToLeader() {
   }
   follower_.reported_index = durable_index;
   follower_.needs_response = false;
+}
+
+// In a response, the flag would exclude this member from majorities. Term 0 keeps the notice from
+// counting as one.
+void Raft::SendReadStallNotice() {
+  wire::RaftMessage& notice = AddMessage(*leader_);
+  notice.set_term(0);
+  notice.mutable_append_response()->set_is_storage_stalled(true);
 }
 
 void Raft::MeasureLag() {

@@ -7,7 +7,7 @@
 //
 // After a deposit, no majority without the holder can use the token. That is the wrong choice if
 // the whole cluster is being stopped, so the member keeps its token if the majority is missing only
-// because other voters have just announced their exits. docs/log.md shows why no choice suits both.
+// because other voters have just announced their exits. Either choice can be wrong (docs/log.md).
 #include "raft/raft.h"
 
 namespace spantree {
@@ -16,6 +16,7 @@ namespace {
 constexpr uint64_t kDepositTimeoutTicks = 20;
 // 60 s. A voter that has not returned this long after its exit counts as failed.
 constexpr uint64_t kOrderlyStopTicks = 1200;
+constexpr uint64_t kBootNoticeIntervalTicks = 10;
 
 }  // namespace
 
@@ -38,7 +39,13 @@ void Raft::SendExitNotices() {
 }
 
 // Any message cancels the exit notice of an earlier boot, but followers exchange none otherwise.
+// A message can be lost, so they are repeated until that exit notice has expired.
 void Raft::SendBootNotices() {
+  if (!may_have_earlier_boot_ || uptime_ticks_ < next_boot_notice_tick_ ||
+      uptime_ticks_ >= kOrderlyStopTicks) {
+    return;
+  }
+  next_boot_notice_tick_ = uptime_ticks_ + kBootNoticeIntervalTicks;
   for (const NodeId voter : GetMembers().voters()) {
     if (voter != config_.self && voter != leader_) AddMessage(voter).set_term(0);
   }

@@ -13,7 +13,8 @@ constexpr size_t kMaxRequestBytes = 1 << 20;
 constexpr int kQuorumTimeoutTicks = 7;
 
 bool CanSucceedLeader(const Progress& progress) {
-  return progress.is_active && progress.CanStoreEntries() && !progress.is_storage_degraded;
+  return progress.is_active && progress.CanStoreEntries() && !progress.is_storage_degraded &&
+         !progress.IsReadStalled();
 }
 
 }  // namespace
@@ -97,16 +98,21 @@ size_t Raft::CountStoringVoters(const FollowerPredicate& is_eligible, LogIndex m
   return count;
 }
 
-bool Raft::HasStoringMajority(LogIndex min_index) const {
+bool Raft::HasStoringMajority() const {
   const auto is_active = [](NodeId, const Progress& progress) { return progress.is_active; };
-  return CountStoringVoters(is_active, min_index) >= GetQuorumSize();
+  return CountStoringVoters(is_active) >= GetQuorumSize();
 }
 
 // True if a stalled voter prevents the admission of the rejoining ones, and an election can omit
 // it. In any other stall the leader stays, since it still serves reads and can name the cause.
 bool Raft::NeedsRecoveryElection() const {
   const size_t storing_count = CountStoringVoters([](NodeId, const Progress&) { return true; });
-  return IsQuorumStalled() &&
+  const auto blocks_election = [this](const auto& item) {
+    const auto& [follower, progress] = item;
+    return progress.is_storage_stalled && progress.IsResponsive() &&
+           IsVoter(GetMembers(), follower) && !config_.abstains_while_stalled(follower);
+  };
+  return IsQuorumStalled() && std::ranges::none_of(followers_, blocks_election) &&
          std::cmp_greater_equal(storing_count + GetMaxSilentVoterCount(GetMembers()),
                                 GetMembers().voters_size());
 }
@@ -121,6 +127,7 @@ void Raft::CheckQuorum() {
   std::optional<std::tuple<bool, LogIndex, NodeId>> best_successor;
   for (auto& [follower, progress] : followers_) {
     progress.silent_ticks = std::min(progress.silent_ticks + 1, kMaxBusyTicks);
+    progress.read_stall_ticks = std::max(progress.read_stall_ticks - 1, 0);
     if (!IsVoter(GetMembers(), follower)) continue;
     const bool is_live = progress.silent_ticks <
                          (config_.is_process_alive(follower) ? kMaxBusyTicks : kQuorumTimeoutTicks);
@@ -135,10 +142,10 @@ void Raft::CheckQuorum() {
   }
   // Without a commit, no truncation can drop that record. A successor may have it intact.
   const bool is_blocked = live_count - blocked_count < GetQuorumSize() && best_successor;
-  const bool must_step_down = live_count < GetQuorumSize() || NeedsRecoveryElection() ||
-                              is_blocked ||
-                              (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
-                              (is_storage_stalled_ && idle_successor_count >= GetQuorumSize());
+  const bool must_step_down =
+      live_count < GetQuorumSize() || NeedsRecoveryElection() || is_blocked ||
+      (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
+      ((is_storage_stalled_ || is_read_stalled_) && idle_successor_count >= GetQuorumSize());
   if (!must_step_down) return;
   // The followers would take this member for a busy leader.
   if (best_successor) {
@@ -171,6 +178,14 @@ void Raft::HandleAppendResponse(NodeId follower, const wire::RaftMessage& messag
   AdvanceCommitIndex();
 }
 
+void Raft::RecordReadStallNotice(NodeId sender, const wire::RaftMessage& message) {
+  const wire::AppendResponse& notice = message.append_response();
+  if (message.term() == 0 && notice.is_storage_stalled() && !notice.is_stopping() &&
+      followers_.contains(sender)) {
+    followers_.at(sender).read_stall_ticks = Progress::kMaxSilentTicks;
+  }
+}
+
 void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
   Progress& progress = followers_.at(follower);
   if (progress.boot_nonce != message.boot_nonce() && progress.boot_nonce != 0) {
@@ -182,11 +197,12 @@ void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
   progress.is_active |= IsActiveSender(follower, message);
   // A new entry would make this leader refuse its successor.
   if (progress.is_active || progress.rejoin_index != 0 || IsTransferringLeadership()) return;
-  // The entry could not be committed, and would retire a token that the follower has deposited.
-  if (!HasStoringMajority()) return;
-  if (token_holder_.HasGrantedToken(follower, progress.boot_nonce)) {
-    if (progress.grant_probe_index == 0) progress.grant_probe_index = ProposeEmptyEntry();
-    if (!HasStoringMajority(progress.grant_probe_index)) return;
+  // An entry that cannot be committed would still retire a token that the follower has deposited.
+  if (GetActiveMembers().size() < GetQuorumSize()) return;
+  // A stall is reported late, and release 0.2.0 also reports a stalled read as one.
+  if (!HasStoringMajority() || token_holder_.HasGrantedToken(follower, progress.boot_nonce)) {
+    if (progress.admission_probe_index == 0) progress.admission_probe_index = ProposeEmptyEntry();
+    if (commit_index_ < progress.admission_probe_index) return;
   }
 
   wire::LogCommand command;
@@ -259,9 +275,9 @@ std::map<NodeId, LogIndex> Raft::GetMatchIndexes() const {
 
 std::vector<NodeId> Raft::ListStalledMembers() const {
   std::vector<NodeId> members;
-  if (is_storage_stalled_) members.push_back(config_.self);
+  if (is_storage_stalled_ || is_read_stalled_) members.push_back(config_.self);
   for (const auto& [follower, progress] : followers_) {
-    if (progress.is_storage_stalled) members.push_back(follower);
+    if (progress.is_storage_stalled || progress.IsReadStalled()) members.push_back(follower);
   }
   return members;
 }

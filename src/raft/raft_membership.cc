@@ -146,6 +146,7 @@ bool Raft::CanSucceed(NodeId node) const {
   const Progress& progress = position->second;
   // It would step down at once, and may choose this member again.
   if (progress.is_storage_degraded && !is_stopping_ && !IsStorageDegraded()) return false;
+  if (progress.IsReadStalled() && !is_stopping_) return false;
   // A new leader has not heard from every follower yet.
   return progress.CanStoreEntries() && (progress.is_active || progress.boot_nonce == 0) &&
          !progress.is_stopping;
@@ -190,7 +191,8 @@ void Raft::TransferToBestSuccessor() {
   std::erase(voters, config_.self);
   std::ranges::stable_sort(voters, std::greater(), [this](NodeId voter) {
     const Progress& progress = followers_.at(voter);
-    return std::pair(!progress.is_storage_degraded, progress.match_index);
+    return std::tuple(!progress.is_storage_degraded, !progress.IsReadStalled(),
+                      progress.match_index);
   });
   for (const NodeId voter : voters) TransferLeadership(voter);
 }

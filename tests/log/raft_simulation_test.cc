@@ -61,10 +61,11 @@ class RaftSimulation {
     }
   }
 
-  // A stall is reported late, and a stalled read does not keep writes from completing.
+  // A stall is reported late, and can end before the report does.
   void SetDiskHung(NodeId node, bool is_hung) {
     group_.SetDiskHung(node, is_hung && random_.DrawBool(0.8));
     group_.GetRaft(node).SetStorageStalled(is_hung && random_.DrawBool(0.8));
+    group_.GetRaft(node).SetReadStalled(is_hung && random_.DrawBool());
   }
 
   void RunMembershipStep(NodeId node) {
@@ -204,6 +205,10 @@ class RaftSimulation {
     const std::set<NodeId> all(group_.members().begin(), group_.members().end());
     for (const NodeId node : all) SetDiskHung(node, false);
     for (const NodeId node : stopping_nodes_) group_.RestartProcess(node);
+    // Stalled reads are never repaired. A member change can need a transfer, which they prevent.
+    if (has_hung_disks_ && !changes_members_) {
+      for (const NodeId node : all) group_.GetRaft(node).SetReadStalled(random_.DrawBool(0.4));
+    }
     group_.RunTicks(all, 200);
     const auto leader =
         std::ranges::find_if(all, [this](NodeId node) { return group_.GetRaft(node).IsLeader(); });

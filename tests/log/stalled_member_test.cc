@@ -106,11 +106,58 @@ TEST(StalledMemberTest, OnlyAStoppingLeaderTransfersToANearlyFullDisk) {
 
 TEST(StalledMemberTest, MemberWhoseReadHangsStillVotes) {
   RaftGroup group = StartGroup(3);
-  group.GetRaft(kC).SetStorageStalled(true);
+  group.GetRaft(kC).SetReadStalled(true);
   ASSERT_TRUE(group.Elect(kB, {kB, kC}));
   group.Propose(kB, "stored");
   group.RunTicks({kB, kC}, 2);
   EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("stored"));
+}
+
+TEST(StalledMemberTest, MemberWhoseReadHangsCountsTowardAdmissions) {
+  const std::set<NodeId> all = {kA, kB, kC, kD, kE};
+  RaftGroup group = StartGroup(5, /*spare_count=*/0, /*max_lost_disk_count=*/1);
+  const Term term = group.GetRaft(kA).term();
+  group.GetRaft(kE).SetReadStalled(true);
+  group.RunTicks({kA, kD, kE}, Progress::kMaxSilentTicks);
+  for (const NodeId node : {kB, kC}) group.Restart(node);
+  ExpectCommit(group, all);
+  EXPECT_EQ(group.GetRaft(kA).term(), term);
+  EXPECT_THAT(group.GetRaft(kA).GetActiveMembers(), testing::ElementsAreArray(all));
+}
+
+TEST(StalledMemberTest, MemberIsListedWhileItsReadHangs) {
+  RaftGroup group = StartGroup(3);
+  group.GetRaft(kC).SetReadStalled(true);
+  group.RunTicks({kA, kC}, 30);
+  ASSERT_TRUE(group.GetRaft(kA).IsLeader());
+  EXPECT_THAT(group.GetRaft(kA).ListStalledMembers(), ElementsAre(kC));
+  EXPECT_FALSE(group.GetRaft(kA).IsQuorumStalled());
+  group.GetRaft(kC).SetReadStalled(false);
+  group.RunTicks({kA, kC}, Progress::kMaxSilentTicks);
+  EXPECT_THAT(group.GetRaft(kA).ListStalledMembers(), IsEmpty());
+}
+
+// With equal logs, the leader prefers the highest id.
+TEST(StalledMemberTest, LeaderWhoseReadHangsYieldsToAMemberWhoseReadsComplete) {
+  const std::set<NodeId> all = {kA, kB, kC, kD, kE};
+  RaftGroup group = StartGroup(5);
+  const Term term = group.GetRaft(kA).term();
+  group.GetRaft(kE).SetReadStalled(true);
+  group.RunTicks(all, 2);
+  group.GetRaft(kA).SetReadStalled(true);
+  group.RunTicks(all, 50);
+  EXPECT_TRUE(group.GetRaft(kD).IsLeader());
+  EXPECT_EQ(group.GetRaft(kD).term(), term + 1);
+}
+
+// Release 0.2.0 reports a stalled read like a stalled write.
+TEST(StalledMemberTest, AdmissionSucceedsIfAMemberThatReportsAStallStoresEntries) {
+  RaftGroup group = StartGroup(3);
+  group.GetRaft(kC).SetStorageStalled(true);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.Restart(kB);
+  group.RunTicks({kA, kB, kC}, 10);
+  EXPECT_FALSE(group.GetRaft(kB).is_rejoining());
 }
 
 }  // namespace

@@ -152,6 +152,29 @@ TEST_F(TokenHandoverTest, LaterLeaderKnowsOfTheReturnAfterAnExit) {
   RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
 }
 
+TEST_F(TokenHandoverTest, LaterLeaderKnowsOfAReturnWhoseFirstNoticeWasLost) {
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.RestartProcess(kC);
+  group.RunTicks({kA, kC}, 2);
+  group.RunTicks({kA, kB, kC}, 12);
+  ASSERT_TRUE(group.Elect(kB, {kA, kB}));
+  group.SetStopping(kA);
+  RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
+}
+
+TEST_F(TokenHandoverTest, LaterLeaderKnowsOfAReturnWithAnEmptyDisk) {
+  const StoredLog empty_disk = RaftGroup(3).GetDisk(kC);
+  group.SetStopping(kC);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.GetDisk(kC) = empty_disk;
+  group.Restart(kC);
+  group.RunTicks({kA, kB, kC}, 4);
+  ASSERT_TRUE(group.Elect(kB, {kA, kB}));
+  group.SetStopping(kA);
+  RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
+}
+
 TEST_F(TokenHandoverTest, VerdictForThePreviousBootPermitsNoExit) {
   group.SetStopping(kB);
   group.RunTicks({kA, kB, kC}, 2);

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
-from fault_cluster import make_put, poll_until, wait_for_result
+from fault_cluster import TIMEOUT_S, make_put, poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 DEPOSIT_MESSAGE = "keeps its resume token"
@@ -40,6 +40,15 @@ def restart_process(cluster, node, binary):
     cluster.kill_processes([node], signal.SIGINT)
     cluster.binary = str(binary)
     cluster.start_and_wait([node])
+
+
+def count_step_downs(cluster):
+    return sum(cluster.read_log(node).count("stopped leading the log") for node in cluster.members)
+
+
+def list_log_states(cluster, node):
+    services = cluster.fetch_json(node, "/v1/status")["services"]
+    return [service["state"] for service in services if service["role"] == "log"]
 
 
 def assert_accepts_writes(cluster, node):
@@ -104,6 +113,56 @@ def test_error_names_a_hung_disk_that_the_election_needs(make_cluster, tmp_path)
     assert_accepts_writes(cluster, leader)
 
 
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_members_are_admitted_beside_a_hung_read(make_cluster, node_count):
+    """The scrub's read blocks, while writes and syncs complete."""
+    cluster = make_cluster(node_count, ["--checkpoint-interval", 1], uses_proxy=False)
+    hung_node = node_count - 1
+    cluster.set_library_faults(hung_node, HANG_READ_PATH="/segment-")
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    cluster.put_link(0, 1)
+
+    wait_for_result(
+        lambda: "stalled" in list_log_states(cluster, 0) and cluster.find_leader(0) != hung_node,
+        "the status shows a stalled follower",
+    )
+    leader = cluster.find_leader(0)
+    restarted_nodes = sorted(cluster.members - {leader, hung_node})[: node_count // 2]
+    step_down_count = count_step_downs(cluster)
+    cluster.kill_nodes(restarted_nodes)
+    wait_for_result(
+        lambda: list_log_states(cluster, leader).count("unreachable") == len(restarted_nodes),
+        "the leader has noticed the failures",
+    )
+    cluster.start_and_wait(restarted_nodes)
+    assert_accepts_writes(cluster, leader)
+    assert not poll_until(lambda: count_step_downs(cluster) > step_down_count + 5, timeout_s=2)
+
+
+def test_leader_serves_reads_beside_a_hung_disk_of_the_previous_release(make_cluster, tmp_path):
+    """That member answers pre-votes, so no recovery election can omit it."""
+    cluster, leader, (hung_node, *other_nodes) = start_cluster(
+        make_cluster, tmp_path, 5, PREVIOUS_RELEASE_BINARY
+    )
+    for node in [*other_nodes, leader]:
+        restart_process(cluster, node, BINARY)
+    cluster.put_link_at_all_nodes(1)
+    stall_log_disk(cluster, tmp_path, hung_node, leader)
+    wait_for_result(lambda: cluster.find_leader(leader) != hung_node, "an upgraded node leads")
+    leader = cluster.find_leader(leader)
+    restarted_nodes = sorted(cluster.members - {leader, hung_node})[:2]
+    cluster.kill_nodes(restarted_nodes)
+    cluster.start_nodes(restarted_nodes)
+    for node in restarted_nodes:
+        wait_for_result(
+            lambda node=node: cluster.send_request(node, "/v1/status")[0] == 200, "the node runs"
+        )
+    assert not poll_until(lambda: cluster.send_request(leader, "/v1/tree")[0] != 200, timeout_s=2)
+    (tmp_path / f"hang-{hung_node}").unlink()
+    assert_accepts_writes(cluster, leader)
+
+
 @pytest.mark.parametrize("node_count, leader_index", [(3, 0), (3, 2), (5, 1), (5, 4)])
 def test_majority_without_the_last_node_serves_after_an_orderly_stop(
     make_cluster, tmp_path, node_count, leader_index
@@ -135,6 +194,47 @@ def test_log_serves_whatever_follows_a_stop(make_cluster, tmp_path, is_reboot):
     cluster.start_nodes(cluster.members)
     assert_accepts_writes(cluster, second_node)
     check_promise(is_served, "two of three members accept no write")
+
+
+def list_stop_signals(reason):
+    """After SIGINT a member keeps its token, and counts as failed at the next exit."""
+    return [signal.SIGINT, pytest.param(signal.SIGTERM, marks=mark_known_issue(reason))]
+
+
+def check_accepts_writes(cluster, node, is_failure_expected):
+    is_served = poll_until(
+        lambda: cluster.send_updates(node, make_put(2, 2, 3, 1))[0] == 200,
+        timeout_s=5 if is_failure_expected else TIMEOUT_S,
+    )
+    check_promise(is_served, "a running majority accepts no write")
+
+
+@pytest.mark.parametrize("stop_signal", list_stop_signals("the leader holds the follower's token"))
+def test_followers_serve_after_an_orderly_stop_beside_a_hung_disk(
+    make_cluster, tmp_path, stop_signal
+):
+    cluster, leader, (hung_node, follower) = start_cluster(make_cluster, tmp_path, 3)
+    stall_log_disk(cluster, tmp_path, hung_node, leader)
+    for node in (follower, leader):
+        cluster.kill_processes([node], stop_signal)
+    (tmp_path / f"hang-{hung_node}").unlink()
+    cluster.kill_processes([hung_node], stop_signal)
+    cluster.start_nodes([hung_node, follower])
+    check_accepts_writes(cluster, follower, is_failure_expected=stop_signal == signal.SIGTERM)
+
+
+@pytest.mark.parametrize("stop_signal", list_stop_signals("the rebooted member has no token"))
+def test_majority_serves_after_a_reboot_that_follows_a_shutdown(
+    make_cluster, tmp_path, stop_signal
+):
+    cluster, leader, (dead_node, stopped_node, rebooted_node, _) = start_cluster(
+        make_cluster, tmp_path, 5
+    )
+    cluster.kill_nodes([dead_node])
+    cluster.kill_nodes([stopped_node], stop_signal)
+    cluster.kill_nodes([rebooted_node], signal.SIGTERM)
+    cluster.start_nodes([rebooted_node])
+    check_accepts_writes(cluster, leader, is_failure_expected=stop_signal == signal.SIGTERM)
 
 
 def test_leader_reboots_on_slow_disks_while_a_member_is_down(make_cluster, tmp_path):
