@@ -25,8 +25,6 @@ constexpr size_t kBodyReadBytes = 64 << 10;
 constexpr size_t kMinRefusableResponseBytes = 64 << 10;
 // Connections above the limit that get an error response. Further ones are closed at once.
 constexpr size_t kMaxExcessConnections = 64;
-// A TLS handshake holds about 70 KiB, so anonymous connections take at most 7% of the memory limit.
-constexpr uint64_t kLimitBytesPerAnonymousTlsConnection = 1 << 20;
 constexpr auto kLingerTimeout = std::chrono::seconds(2);
 constexpr auto kApiCallTimeout = std::chrono::minutes(1);
 
@@ -80,15 +78,10 @@ Connection::Connection(ServerContext& context, EventLoop& event_loop, tcp::socke
 Connection::~Connection() { EndAnonymity(); }
 
 std::optional<AnonymousConnections::Entry> Connection::TakeConnectionToEvict() {
-  AnonymousConnections& candidates = context_.anonymous_connections;
-  if (context_.options.tls &&
-      candidates.GetConnectionCount() >=
-          context_.options.memory_account->limit_bytes() / kLimitBytesPerAnonymousTlsConnection) {
-    return candidates.TakeOldestConnection(nullptr);
-  }
   if (connection_reservation_.TryResize(1)) return std::nullopt;
   const bool is_node_full = context_.counters.connection_count >= context_.options.max_connections;
-  return candidates.TakeOldestConnection(is_node_full ? nullptr : client_gauges_.get());
+  return context_.anonymous_connections.TakeOldestConnection(is_node_full ? nullptr
+                                                                          : client_gauges_.get());
 }
 
 void Connection::CloseIfAnonymous() {

@@ -11,6 +11,19 @@ namespace spantree {
 
 using boost::asio::ip::tcp;
 
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A TLS handshake holds about 70 KiB, so anonymous connections take at most 7% of the memory limit.
+constexpr uint64_t kLimitBytesPerAnonymousTlsConnection = 1 << 20;
+
+// Clients soon show their tokens, so for this long further connections wait in the kernel's queue
+// while that limit is reached. A flood lasts longer and would fill the queue, so it is evicted.
+constexpr auto kMaxBurstDuration = std::chrono::seconds(5);
+
+}  // namespace
+
 // Accepts on the first event loop and assigns connections to the loops in turn.
 class HttpServer::Listener {
  public:
@@ -63,9 +76,32 @@ class HttpServer::Listener {
     return gauges;
   }
 
+  bool IsAtAnonymousTlsLimit() {
+    return context_.options.tls && context_.anonymous_connections.GetConnectionCount() >=
+                                       context_.options.memory_account->limit_bytes() /
+                                           kLimitBytesPerAnonymousTlsConnection;
+  }
+
+  // Returns the duration of the current burst. It ends once the limit of anonymous TLS connections
+  // has not been reached for kMaxBurstDuration.
+  Clock::duration ExtendBurst() {
+    const Clock::time_point now = Clock::now();
+    if (now > burst_end_time_) burst_start_time_ = now;
+    burst_end_time_ = now + kMaxBurstDuration;
+    return now - burst_start_time_;
+  }
+
   // Accepting waits for an evicted connection to close, so that a flood cannot exhaust descriptors.
   void StartPendingConnection() {
-    const auto evicted = pending_connection_->TakeConnectionToEvict();
+    const bool is_at_tls_limit = IsAtAnonymousTlsLimit();
+    if (is_at_tls_limit && ExtendBurst() < kMaxBurstDuration) {
+      retry_timer_.expires_after(std::chrono::milliseconds(2));
+      retry_timer_.async_wait([this](boost::system::error_code) { StartPendingConnection(); });
+      return;
+    }
+    const auto evicted = is_at_tls_limit
+                             ? context_.anonymous_connections.TakeOldestConnection(nullptr)
+                             : pending_connection_->TakeConnectionToEvict();
     if (!evicted) {
       std::exchange(pending_connection_, nullptr)->Start();
       return AcceptConnection();
@@ -106,6 +142,8 @@ class HttpServer::Listener {
   boost::asio::steady_timer retry_timer_;
   const size_t descriptor_limit_ = GetClientDescriptorLimit();
   size_t accepted_count_ = 0;
+  Clock::time_point burst_start_time_;
+  Clock::time_point burst_end_time_ = Clock::time_point::min();
   tcp::endpoint client_endpoint_;                   // Of the pending accept.
   std::shared_ptr<Connection> pending_connection_;  // Accepted, but not started.
   std::map<boost::asio::ip::address, std::weak_ptr<ResourceGauges>> client_gauges_;

@@ -1,5 +1,6 @@
 """Connections without a token cannot keep clients or health checks out."""
 
+import asyncio
 import contextlib
 import http.client
 import socket
@@ -91,3 +92,34 @@ def test_tls_handshakes_stay_within_the_memory_limit(make_cluster, tmp_path):
         # The node accepts this command's connection after all others.
         assert run_command("total", *client_flags).returncode == 0
     assert read_peak_mib(cluster) <= limit_mib
+
+
+def test_burst_of_clients_with_tokens_waits_at_the_tls_limit(make_cluster, tmp_path):
+    """The node permits 64 anonymous TLS connections."""
+    client_count = 150
+    authority = initialize_authority(tmp_path / "authority")
+    flags = ["--security-dir", authority / "hosts/localhost", "--memory-limit", "64MiB"]
+    cluster = make_cluster(1, flags, uses_proxy=False)
+    cluster.start_nodes([0])
+    port = cluster.get_http_port(0)
+    client_flags = ["--endpoints", f"localhost:{port}", *get_credential_flags(authority, "admin")]
+    assert run_command("cluster", "init", *client_flags).returncode == 0
+    assert run_command("total", *client_flags).returncode == 0
+    context = ssl.create_default_context(cafile=authority / "ca.crt")
+    request = (
+        f"GET /v1/tree HTTP/1.1\r\nAuthorization: Bearer {read_token(authority, 'read')}\r\n\r\n"
+    )
+
+    async def read_status_line(stream):
+        reader, writer = await asyncio.open_connection(
+            sock=stream, ssl=context, server_hostname="localhost"
+        )
+        with contextlib.closing(writer):
+            writer.write(request.encode())
+            return await reader.readline()
+
+    async def read_status_lines(streams):
+        return await asyncio.gather(*map(read_status_line, streams), return_exceptions=True)
+
+    streams = [socket.create_connection(("127.0.0.1", port)) for _ in range(client_count)]
+    assert asyncio.run(read_status_lines(streams)) == [b"HTTP/1.1 200 OK\r\n"] * client_count
