@@ -102,8 +102,14 @@ def fill_cluster_and_reprice(cluster, tmp_path, link_count, site_id_bits, refusa
         link_count,
         lambda index, draw: f"{index},{draw(site_id_bits)},{draw(site_id_bits)},{draw(20)}",
     )
-    result = cluster.run_command("import", graph_file, "--timeout", 5)
-    assert re.search(refusal_pattern, result.stderr), result.stderr
+
+    def is_import_refused():
+        """On a slow machine the timeout expires during the epoch of a bulk run. A rerun resumes."""
+        errors = cluster.run_command("import", graph_file, "--timeout", 5).stderr
+        assert re.search(f"{refusal_pattern}|await their epoch", errors), errors
+        return re.search(refusal_pattern, errors)
+
+    wait_for_result(is_import_refused, f"the import ends with {refusal_pattern!r}")
     updates_file = write_csv(
         "updates.csv",
         "op,link_id,site_a,site_b,cost",
