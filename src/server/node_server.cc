@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "cluster/topology/epoch_memory.h"
 #include "format/file_streams.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
@@ -226,8 +227,9 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
           [this](std::span<const Query> queries, ReadPoint point) {
             return node_.TryAnswerQueries(queries, point, GetMonotonicTime());
           }) {
-  SetComputeThreadCount(options.compute_thread_count > 0 ? options.compute_thread_count
-                                                         : GetCoreCount());
+  SetComputeThreadCount(std::min<uint64_t>(
+      options.compute_thread_count > 0 ? options.compute_thread_count : GetCoreCount(),
+      GetMaxComputeThreadCount(ChooseMemoryLimit(options))));
 }
 
 NodeRoles NodeServer::GetCurrentRoles() const {

@@ -11,6 +11,7 @@ import numpy
 import pytest
 from cluster_processes import TIMEOUT_S, run_command
 from fault_cluster import wait_for_result
+from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 
 COST_KEY_OF_ONE = 1 + 20 * 9 * 10**16  # docs/api.md has the encoding.
@@ -92,9 +93,10 @@ class Workload:
             link_ids = self.draw_ids(count)
         return encode_updates(PUT, link_ids, self.draw_costs(count, 0), *self.draw_sites(count))
 
-    def send_largest_write(self, kind):
+    def send_largest_write(self, kind, link_ids=None):
         """Returns the number of updates that were stored."""
-        link_ids = self.list_tree_ids()
+        if link_ids is None:
+            link_ids = self.list_tree_ids()
         while "error" in (
             reply := self.send_request("/v1/updates", self.encode_request(kind, link_ids))
         ):
@@ -109,9 +111,11 @@ class Workload:
         return len(link_ids)
 
 
-def start_cluster(make_cluster, nodes, flags=()):
+def start_cluster(make_cluster, nodes, flags=(), core_count=None):
     """`nodes` has the roles and the memory limit in MiB of each node."""
     cluster = make_cluster(len(nodes), flags, uses_proxy=False)
+    if core_count:
+        cluster.thread_flags = ["--cores", core_count, "--compute-threads", core_count]
     for node, (roles, limit_mib) in enumerate(nodes):
         cluster.node_flags[node] = ["--role", roles, "--memory-limit", f"{limit_mib}MiB"]
     cluster.start_and_wait(cluster.members)
@@ -157,6 +161,93 @@ def test_largest_write_fits(make_cluster, nodes, slot_count, shape, link_count, 
         check_peaks(cluster, nodes, f"kind={kind} update_count={update_count}")
         # Neither is everything refused, nor is the bound out of reach.
         assert MIN_UPDATE_COUNT <= update_count < SITE_COUNT - 1
+
+
+def draw_ids_of_first_slot(workload, count, slot_count):
+    """src/graph/slot.h has the hash function."""
+    link_ids = workload.draw_ids(count * slot_count)
+    hashes = link_ids.astype("u8")
+    for factor in (0xFF51AFD7ED558CCD, 0xC4CEB9FE1A85EC53):
+        hashes = (hashes ^ (hashes >> numpy.uint64(33))) * numpy.uint64(factor)
+    return link_ids[hashes < numpy.uint64(2**64 // slot_count)][:count]
+
+
+@pytest.mark.parametrize("is_link_repeated", [True, False])
+def test_largest_write_to_a_single_slot_fits(make_cluster, is_link_repeated):
+    """The graph has few sites, so the charge for cuts is negligible."""
+    slot_count, link_count = 10, 1_000_000
+    nodes = [("log+forest", LARGE_MIB), *[("shard", 104)] * slot_count]
+    cluster = start_cluster(make_cluster, nodes, ["--slots", slot_count])
+    workload = Workload(cluster, seed=1, site_count=5_000)
+    workload.store_graph("random", 50_000)
+    if is_link_repeated:
+        link_ids = numpy.full(link_count, 5)
+    else:
+        link_ids = draw_ids_of_first_slot(workload, link_count, slot_count)
+    update_count = workload.send_largest_write("move", link_ids)
+    check_peaks(cluster, nodes, f"update_count={update_count}")
+    assert update_count >= 100_000
+
+
+def import_links(workload, tmp_path, link_ids):
+    """Imports the links as far as the nodes have the memory."""
+    cluster, link_count = workload.cluster, len(link_ids)
+    costs = workload.generator.integers(10**6, size=link_count)
+    rows = zip(link_ids, *workload.draw_sites(link_count).tolist(), costs.tolist())
+    path = tmp_path / "graph.csv"
+    path.write_text("link_id,site_a,site_b,cost\n" + "".join("%d,%d,%d,%d\n" % row for row in rows))
+    cluster.run_command("import", path, "--timeout", 5)
+    # This write ends the bulk run, and its reply follows the run's epoch.
+    workload.send_request("/v1/updates", encode_updates(DELETE, [2**62]))
+
+
+@mark_known_issue("a bulk run is admitted by the mean number of puts per slot", is_strict=False)
+def test_import_into_a_single_slot_fits(make_cluster, tmp_path):
+    slot_count, limit_mib = 10, 104
+    nodes = [("log+forest", LARGE_MIB), *[("shard", limit_mib)] * slot_count]
+    cluster = start_cluster(make_cluster, nodes, ["--slots", slot_count])
+    workload = Workload(cluster, seed=1, site_count=5_000)
+    import_links(
+        workload, tmp_path, draw_ids_of_first_slot(workload, 1_500_000, slot_count).tolist()
+    )
+    peak_mib = max(read_peak_mib(cluster, node) for node in range(1, len(nodes)))
+    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+
+
+def fill_with_puts(workload):
+    cluster = workload.cluster
+
+    def is_put_refused():
+        body = workload.encode_request("insert", range(10_000))
+        _, reply = cluster.send_request(0, "/v1/updates", body, headers=BINARY_HEADERS)
+        return "of its memory" in str(reply)
+
+    wait_for_result(is_put_refused, "a node is full")
+
+
+@pytest.mark.parametrize("core_count", [8, 32])
+def test_full_shard_nodes_take_a_default_batch_of_deletes(make_cluster, tmp_path, core_count):
+    nodes = [("log+forest", LARGE_MIB), *[("shard", 150)] * 3]
+    cluster = start_cluster(make_cluster, nodes, core_count=core_count)
+    workload = Workload(cluster, seed=1, site_count=300_000)
+    import_links(workload, tmp_path, range(1_500_000))
+    assert workload.send_largest_write("delete", workload.list_tree_ids()[:100_000]) == 100_000
+    check_peaks(cluster, nodes, "a batch of deletes")
+
+
+@pytest.mark.parametrize(
+    "nodes",
+    [[("log+forest+shard", 384)], [("log+forest", LARGE_MIB), ("shard", 200)]],
+    ids=["all-roles", "shard"],
+)
+def test_full_node_answers_a_what_if(make_cluster, tmp_path, nodes):
+    cluster = start_cluster(make_cluster, nodes)
+    workload = Workload(cluster, seed=1, site_count=100_000)
+    import_links(workload, tmp_path, range(2_000_000))
+    fill_with_puts(workload)
+    body = encode_updates(DELETE, workload.list_tree_ids()[:50_000])
+    assert "error" not in workload.send_request("/v1/what-if", body)
+    check_peaks(cluster, nodes, "a what-if")
 
 
 def compute_tree_ids(columns, site_count):

@@ -11,6 +11,7 @@ namespace {
 EpochBudget MakeBudget(const wire::NodeInfo& node, const EpochRole& role, GraphCounts graph,
                        uint64_t free_bytes, std::optional<Version> accounted_version) {
   const uint64_t reserve_bytes = GetEpochReserveBytes(role, node.memory_bytes());
+  const uint64_t full_node_bytes = GetFullNodeEpochBytes(role, node.memory_bytes());
   const auto limit_update_count = [=](uint64_t update_count, PendingUpdates pending) {
     // Each put may add a link between two new sites.
     const GraphCounts growth{2 * pending.put_count, pending.put_count};
@@ -18,9 +19,17 @@ EpochBudget MakeBudget(const wire::NodeInfo& node, const EpochRole& role, GraphC
         ComputeBacklogBytes(role, pending.update_count) +
         (role.has_forest ? growth.site_count * kMemoryBytesPerNewSite : 0) +
         growth.link_count * role.replica_count * kMemoryBytesPerLink / role.slot_count;
-    return FindMaxEpochUpdateCount(
-        role, {graph.site_count + growth.site_count, graph.link_count + growth.link_count},
-        reserve_bytes + free_bytes - std::min(free_bytes, pending_bytes), update_count);
+    const GraphCounts grown_graph{graph.site_count + growth.site_count,
+                                  graph.link_count + growth.link_count};
+    const uint64_t max_count = FindMaxEpochUpdateCount(
+        role, grown_graph, reserve_bytes + free_bytes - std::min(free_bytes, pending_bytes),
+        update_count);
+    if (role.has_forest) return max_count;
+    // Deletes are the remedy for a full node. After an import, the reserves of a shard node for its
+    // rebuilds can cover the margin above the threshold, which a batch may use nevertheless.
+    return std::max(max_count,
+                    FindMaxEpochUpdateCount(role, grown_graph, full_node_bytes,
+                                            std::min<uint64_t>(update_count, kUpdatesPerBatch)));
   };
   return {node.id(), accounted_version, role.has_forest, limit_update_count};
 }

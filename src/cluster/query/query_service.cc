@@ -12,7 +12,9 @@ void QueryService::HandleMessage(Address sender, wire::Message message) {
   } else if (body.slot_request().hop() == wire::SlotRequest::TO_RELAY) {
     slot_relay_.HandleRequest(sender.node, std::move(*body.mutable_slot_request()));
   } else if (body.has_slot_request()) {
-    slot_server_.HandleRequest(sender.node, std::move(*body.mutable_slot_request()));
+    const bool is_origin_local = slot_client_.HasCall(body.slot_request().call_id());
+    slot_server_.HandleRequest(sender.node, std::move(*body.mutable_slot_request()),
+                               is_origin_local);
   } else if (body.slot_reply().is_to_relay()) {
     slot_relay_.HandleReply(std::move(*body.mutable_slot_reply()));
   } else if (body.has_slot_reply()) {

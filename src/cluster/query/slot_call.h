@@ -32,6 +32,7 @@ class SlotClient {
  public:
   explicit SlotClient(QueryContext& context) : context_(context) {}
 
+  bool HasCall(uint64_t call_id) const { return calls_.contains(call_id); }
   void HandleReply(NodeId sender, wire::SlotReply reply);
   // Keeps the snapshots for `lease` from now on. A lease of 0 releases them. Sends one message,
   // through each node's relay of rank `relay_rank`.

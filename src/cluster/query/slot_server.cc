@@ -8,7 +8,7 @@
 
 namespace spantree {
 
-void SlotServer::HandleRequest(NodeId sender, wire::SlotRequest request) {
+void SlotServer::HandleRequest(NodeId sender, wire::SlotRequest request, bool is_origin_local) {
   const ReplyRoute route{sender, request.hop() == wire::SlotRequest::FROM_RELAY, request.call_id()};
   const TimePoint now = context_.runtime.GetTime();
   if (request.action() == wire::SlotRequest::PIN) PinSlots(route, request);
@@ -19,7 +19,8 @@ void SlotServer::HandleRequest(NodeId sender, wire::SlotRequest request) {
   }
   if (request.action() == wire::SlotRequest::RUN) {
     const auto shared_request = std::make_shared<const wire::SlotRequest>(std::move(request));
-    for (const auto& target : shared_request->targets()) RunTask(route, shared_request, target);
+    for (const auto& target : shared_request->targets())
+      RunTask(route, shared_request, target, is_origin_local);
   }
   ReleaseSnapshots([now](const PinnedSlot& pinned) { return pinned.expiry_time <= now; });
   ScheduleTick();
@@ -91,7 +92,7 @@ void SlotServer::ReportPin(const PinnedSlot& pinned) {
 
 void SlotServer::RunTask(const ReplyRoute& route,
                          const std::shared_ptr<const wire::SlotRequest>& request,
-                         const wire::SlotRequest::Target& target) {
+                         const wire::SlotRequest::Target& target, bool is_origin_local) {
   static constexpr std::string_view kLostSnapshot =
       "the snapshot is lost, because the node has restarted, its memory is full, or a lease has "
       "ended";
@@ -104,8 +105,17 @@ void SlotServer::RunTask(const ReplyRoute& route,
   if (!pending_tasks_.insert_or_assign(task_key, route).second) return;
 
   const SlotFunction& function = GetSlotFunction(request->function());
+  // A full node grants one overdraft, so a query must not need two reservations at once. That of
+  // the query's origin includes the searches on its own node.
+  const bool needs_reservation = function.estimate_run_bytes != nullptr && !is_origin_local;
+  if (needs_reservation) {
+    // The task's reservation replaces those of the snapshots, which snapshot_bytes still limits.
+    for (auto& [key, pinned] : pinned_slots_) {
+      if (key.first == request->snapshot_id()) pinned.reservation.reset();
+    }
+  }
   // A task whose snapshot is released while it waits does not run.
-  auto run = [&runtime = context_.runtime, &function, request, &target,
+  auto run = [&runtime = context_.runtime, &function, request, &target, needs_reservation,
               weak_snapshot = std::weak_ptr(entry->second.snapshot)]() -> Result<std::string> {
     const std::shared_ptr<SlotSnapshot> snapshot = weak_snapshot.lock();
     if (!snapshot) return Error{wire::UNAVAILABLE, std::string(kLostSnapshot)};
@@ -114,7 +124,7 @@ void SlotServer::RunTask(const ReplyRoute& route,
     if (!snapshot->Advance(*request, target))
       return Error{wire::UNAVAILABLE, std::string(kLostSnapshot)};
     MemoryReservation reservation(runtime.GetMemoryAccount(), MemoryUse::kQuery);
-    if (function.estimate_run_bytes != nullptr) {
+    if (needs_reservation) {
       const std::optional<Error> refusal = reservation.TryResize(
           function.estimate_run_bytes(*snapshot, request->shared_input(), target.input()));
       if (refusal) return *refusal;

@@ -11,7 +11,8 @@ class SlotServer {
  public:
   SlotServer(QueryContext& context, SnapshotOrders& orders) : context_(context), orders_(orders) {}
 
-  void HandleRequest(NodeId sender, wire::SlotRequest request);
+  // With `is_origin_local`, the request belongs to a query that this node answers.
+  void HandleRequest(NodeId sender, wire::SlotRequest request, bool is_origin_local);
 
  private:
   using SlotKey = std::pair<uint64_t, Slot>;  // With a snapshot_id or a call_id.
@@ -35,7 +36,7 @@ class SlotServer {
                  std::shared_ptr<SlotSnapshot> snapshot);
   void ReportPin(const PinnedSlot& pinned);
   void RunTask(const ReplyRoute& route, const std::shared_ptr<const wire::SlotRequest>& request,
-               const wire::SlotRequest::Target& target);
+               const wire::SlotRequest::Target& target, bool is_origin_local);
   void ScheduleTick();
   void ReleaseSupersededSnapshots();
   // Frees the arrays on a lane.

@@ -42,22 +42,34 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
-uint64_t ComputeShardBytes(const EpochRole& role, uint64_t cut_count, uint64_t slot_update_count,
+uint64_t ComputeShardBytes(const EpochRole& role, uint64_t cut_count, uint64_t update_count,
                            uint64_t slot_link_count) {
-  const auto compute_search_bytes = [&](uint64_t search_cut_count) {
-    return ComputeSearchBytes(search_cut_count, slot_update_count, slot_link_count,
-                              role.core_count);
+  const auto compute_search_bytes = [&](uint64_t slot_update_count) {
+    const auto compute_bytes = [&](uint64_t search_cut_count) {
+      return ComputeSearchBytes(search_cut_count, slot_update_count, slot_link_count,
+                                role.core_count);
+    };
+    const uint64_t concurrent_bytes =
+        role.replica_count > 1
+            ? 2 * compute_bytes(std::min(cut_count, kMaxConcurrentSearchCutCount))
+            : 0;
+    return std::max(compute_bytes(cut_count), concurrent_bytes);
   };
-  const uint64_t concurrent_bytes =
-      role.replica_count > 1
-          ? 2 * compute_search_bytes(std::min(cut_count, kMaxConcurrentSearchCutCount))
-          : 0;
+  const uint64_t mean_update_count = DivideRoundingUp(update_count, role.slot_count);
+  const uint64_t uniform_bytes = compute_search_bytes(mean_update_count) +
+                                 role.replica_count * mean_update_count * kReplicaBytesPerUpdate;
+  // All updates may belong to one slot. Those that are no cuts may add links, for which CheckPuts
+  // has charged only the mean. A node that admits puts has its margin for the links of a batch.
+  const uint64_t growth_bytes =
+      update_count * kReplicaBytesPerUpdate + (update_count - cut_count) * kMemoryBytesPerLink;
+  const uint64_t single_slot_bytes = compute_search_bytes(/*slot_update_count=*/0) +
+                                     update_count * kSearchBytesPerUpdate +
+                                     (update_count > kUpdatesPerBatch ? growth_bytes : 0);
   // The certificates of its other primaries may not have been sent yet.
   const uint64_t queued_link_count =
       (DivideRoundingUp(role.slot_count, role.shard_node_count) - 1) *
       std::min(cut_count, slot_link_count);
-  return std::max(compute_search_bytes(cut_count), concurrent_bytes) +
-         role.replica_count * slot_update_count * kReplicaBytesPerUpdate +
+  return std::max(uniform_bytes, single_slot_bytes) +
          std::min(queued_link_count * kEncodedLinkBytes, kMaxSendQueueBytes);
 }
 
@@ -87,7 +99,9 @@ std::map<NodeId, EpochRole> ListEpochRoles(const wire::Placement& placement) {
   });
   const uint64_t cell_count = CountCells(placement, ClusterOptions());
   for (auto& [node, role] : roles) {
-    role.core_count = FindNode(placement, node)->core_count();
+    const wire::NodeInfo& info = *FindNode(placement, node);
+    role.core_count =
+        std::min<uint64_t>(info.core_count(), GetMaxComputeThreadCount(info.memory_bytes()));
     role.slot_count = std::max(placement.slots_size(), 1);
     role.shard_node_count = std::max<uint64_t>(shard_node_count, 1);
     role.cell_count = std::max<uint64_t>(cell_count, 1);
@@ -114,8 +128,7 @@ uint64_t ComputeEpochBytes(const EpochRole& role, const GraphCounts& graph, uint
                   ComputeReceivedBytes(role, std::min(cut_count, slot_link_count));
   }
   if (role.replica_count > 0) {
-    const uint64_t shard_bytes = ComputeShardBytes(
-        role, cut_count, DivideRoundingUp(update_count, role.slot_count), slot_link_count);
+    const uint64_t shard_bytes = ComputeShardBytes(role, cut_count, update_count, slot_link_count);
     // The searches end before the plan starts, so only the slots' next epoch adds to its peak.
     byte_count += role.has_forest ? shard_bytes / 2 : shard_bytes;
   }

@@ -2,7 +2,8 @@
 // the size of epochs and `spantree plan` all derive from it.
 //
 // Whether an update hits the tree is unknown when it is stored, so each counts as a cut, up to the
-// number of sites. tests/regression/test_epoch_memory.py compares the bounds with real peaks, and
+// number of sites. So are the updates' slots, so each shard node allows for getting all of them.
+// tests/regression/test_epoch_memory.py compares the bounds with real peaks, and
 // journal/bug-large-write-exceeds-memory.md has the measurements behind them.
 #pragma once
 
@@ -22,6 +23,12 @@ inline constexpr uint64_t kMaxConcurrentSearchCutCount = 1 << 15;
 inline constexpr uint64_t kMaxMergingCutCount = kUpdatesPerBatch;
 // A cell discards a node's certificate while more than this of its earlier ones awaits decoding.
 inline constexpr uint64_t kMaxQueuedCertificateBytes = 8 << 20;
+
+// Each thread of a search has an entry per cut. With this many compute threads, those of a batch
+// take 6% of `memory_bytes`.
+constexpr uint64_t GetMaxComputeThreadCount(uint64_t memory_bytes) {
+  return std::max<uint64_t>(memory_bytes / (8 << 20), 1);
+}
 
 // What a node does in an epoch.
 struct EpochRole {
