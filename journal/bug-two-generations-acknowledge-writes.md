@@ -29,4 +29,5 @@ so count as copies. The fields are new, so a former generation whose leader runs
 **Cost.** A plan takes up to 2 s longer per 256 silent nodes.
 
 **Tests.** `test_competing_generations.py`. `test_recovery_in_a_partition_does_not_override_the_majority` expected the majority to
-acknowledge a write after the contact, and now expects a refusal.
+acknowledge a write after the contact, and now expects a refusal. So do three simulator scenarios and the `--old-disks` mode. The process tests
+that recover beside running nodes now pause those nodes during the commands, and write to them before the contact.

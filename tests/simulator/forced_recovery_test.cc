@@ -390,6 +390,13 @@ TEST(ForcedRecoveryTest, ModelFollowsAnUncheckedNodeThatHasTakenTheForcedHistory
   scenario.CheckAllLinks();
 }
 
+// `node` keeps its log and its leader, but its generation has met a successor.
+void ExpectWriteRefusal(RecoveryScenario& scenario, NodeId node) {
+  const Result<VersionRange> write = scenario.WriteOnce(node, scenario.generator().DrawUpdates());
+  ASSERT_EQ(GetErrorCode(write), wire::UNAVAILABLE);
+  EXPECT_THAT(write.error().message, HasSubstr("this generation refuses writes"));
+}
+
 TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
   RecoveryScenario scenario(SetLogMemberCount(MakeConfigWithoutCheckpoints(5), 3));
   for (const NodeId node : {0, 1}) {
@@ -406,7 +413,7 @@ TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
   scenario.world().RunFor(10s);
   scenario.WriteUnchecked(0);
   for (const NodeId node : {2, 3, 4}) EXPECT_TRUE(scenario.Export(node)) << node;
-  scenario.CommitRandomRequests(2);
+  ExpectWriteRefusal(scenario, 2);
   for (const NodeId node : {0, 1}) scenario.ReplaceDisk(node, {});
   scenario.cluster().SetUncheckedNodes({});
   scenario.StartNodes({0, 1});
@@ -441,7 +448,7 @@ TEST(ForcedRecoveryTest, EmptyReplacementOfARunningVoterDoesNotReplaceTheRunning
   scenario.world().RunFor(10s);
   scenario.WriteUnchecked(0);
   for (const NodeId node : {1, 2}) EXPECT_TRUE(scenario.Export(node)) << node;
-  scenario.CommitRandomRequests(2);
+  ExpectWriteRefusal(scenario, 1);
   CheckOriginalGeneration(scenario);
 }
 

@@ -82,7 +82,7 @@ class OldDiskSimulation {
   bool TryApplyWithFaults(const wire::RecoveryPlan& plan, const NodeSet& survivors,
                           const NodeSet& startable_nodes);
   bool TryCompetingRecovery(const NodeSet& nodes);
-  void ReturnFormerNodes(const NodeSet& nodes, bool expects_writes);
+  void ReturnFormerNodes(const NodeSet& nodes, bool has_majority, bool has_competing_plan);
   void CheckLeaderlessNodesRefuse(const NodeSet& former_nodes);
   void RejoinNodes(const NodeSet& nodes);
 

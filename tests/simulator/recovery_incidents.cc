@@ -77,7 +77,7 @@ void OldDiskSimulation::RunForcedRecovery() {
   const bool has_competing_plan = random_.DrawBool(0.2) && TryCompetingRecovery(former_nodes);
   const bool has_former_majority = unchecked_write_count_ > 0 && emptied_voters.empty() &&
                                    stopped_nodes.empty() && diverged_survivors.empty();
-  ReturnFormerNodes(former_nodes, has_competing_plan || has_former_majority);
+  ReturnFormerNodes(former_nodes, has_competing_plan || has_former_majority, has_competing_plan);
   if (has_competing_plan) {
     StopNodes(former_nodes);  // An emptied node could join either generation.
   } else if (random_.DrawBool()) {
@@ -109,7 +109,7 @@ void OldDiskSimulation::RunLosslessRecovery() {
   cluster_.SetUncheckedNodes(former_nodes);
   RecoverWithFaults(survivors);
   CommitRandomRequests();
-  ReturnFormerNodes(former_nodes, /*expects_writes=*/false);
+  ReturnFormerNodes(former_nodes, /*has_majority=*/false, /*has_competing_plan=*/false);
   if (random_.DrawBool()) CheckLeaderlessNodesRefuse(former_nodes);
   RejoinNodes(former_nodes);
 }
@@ -193,19 +193,26 @@ bool OldDiskSimulation::TryCompetingRecovery(const NodeSet& nodes) {
   return true;
 }
 
-// If `expects_writes`, their generation has a working majority, and must continue beside the new
-// one.
-void OldDiskSimulation::ReturnFormerNodes(const NodeSet& nodes, bool expects_writes) {
+// With `has_majority`, their generation acknowledges writes until it meets its successor. That of a
+// competing plan has no successor and lists no other node, so it must continue.
+void OldDiskSimulation::ReturnFormerNodes(const NodeSet& nodes, bool has_majority,
+                                          bool has_competing_plan) {
   std::map<NodeId, StoredGeneration> expected_generations;
-  if (expects_writes) WaitUntilUncheckedWriteSucceeds(nodes);
+  if (has_majority) WaitUntilUncheckedWriteSucceeds(nodes);
   for (const NodeId node : nodes)
     expected_generations[node] = ReadStoredGeneration(cluster_.GetMachine(node));
   bed_.client().HealNetwork();
   StartInRandomOrder(nodes);
   world_.RunFor(kMaxDetectionDelay);
-  if (expects_writes) {
+  if (has_competing_plan) {
     ++cluster_.counters()["recovery.concurrent_generations"];
     WaitUntilUncheckedWriteSucceeds(nodes);
+  } else if (has_majority) {
+    ++cluster_.counters()["recovery.former_generation_refuses_writes"];
+    for (const NodeId node : nodes) {
+      const Result<VersionRange> write = WriteUnchecked(node);
+      SPANTREE_CHECK(!write, "node={} acknowledges a write beside its successor", node);
+    }
   }
   for (const auto& [node, expected] : expected_generations) {
     SPANTREE_CHECK(ReadStoredGeneration(cluster_.GetMachine(node)) == expected,
