@@ -316,6 +316,20 @@ class FaultCluster:
             f"one of the nodes {nodes} has heard of another generation",
         )
 
+    def assert_former_generation_refuses_writes(self, node):
+        """The generation of `node` has a leader, and has met its successor."""
+        wait_for_result(
+            lambda: "refuses writes" in str(self.fetch_json(node, "/v1/status")["problems"]),
+            f"node {node} reports the recovery",
+        )
+
+        def is_refused():
+            status, body = self.send_updates(node, make_put(99, 99, 100, 1))
+            assert status != 200
+            return status == 503 and "this generation refuses writes" in str(body)
+
+        wait_for_result(is_refused, f"node {node} names the recovery")
+
     # Single attempts
 
     def send_request(self, node, target, body=None, timeout_s=7.0, **options):

@@ -3,7 +3,7 @@
 import pytest
 from authorities import initialize_authority
 from cluster_processes import Cluster, run_command
-from fault_cluster import make_put, wait_for_result
+from fault_cluster import wait_for_result
 
 REFUSAL = "the cluster still serves at"
 
@@ -53,15 +53,6 @@ def wait_for_problem(cluster, node, text):
     wait_for_result(has_problem, f"node {node} reports {text!r}")
 
 
-def assert_writes_are_refused(cluster, node):
-    def is_refused():
-        status, body = cluster.send_updates(node, make_put(9, 9, 10, 1))
-        assert status != 200
-        return status == 503 and "this generation refuses writes" in str(body)
-
-    wait_for_result(is_refused, f"node {node} names the recovery")
-
-
 @pytest.mark.parametrize("remedy", ["empty", "remove"])
 def test_only_the_recovered_cluster_writes_once_the_two_have_met(make_cluster, remedy):
     cluster = make_cluster(4)
@@ -76,14 +67,14 @@ def test_only_the_recovered_cluster_writes_once_the_two_have_met(make_cluster, r
     cluster.set_modes({})
     wait_for_problem(cluster, 0, "generation 0 of this cluster still has a leader")
     wait_for_problem(cluster, 1, "node 0 has been recovered without it")
-    assert_writes_are_refused(cluster, 1)
+    cluster.assert_former_generation_refuses_writes(1)
     cluster.put_link(0, 4)
-    assert cluster.list_link_ids(0, range(10)) == [1, 2, 4]
+    assert cluster.list_link_ids(0, range(100)) == [1, 2, 4]
 
     cluster.add_partition([0], omitted_nodes)
     cluster.kill_processes(omitted_nodes)
     cluster.start_and_wait(omitted_nodes)
-    assert_writes_are_refused(cluster, 2)
+    cluster.assert_former_generation_refuses_writes(2)
 
     cluster.replace_disk(0)
     cluster.set_modes({})
@@ -93,4 +84,4 @@ def test_only_the_recovered_cluster_writes_once_the_two_have_met(make_cluster, r
         result = cluster.run_command("nodes", "remove", 0, nodes=omitted_nodes)
         assert result.returncode == 0, result.stderr
     cluster.put_link(1, 5)
-    assert cluster.list_link_ids(1, range(10)) == [1, 3, 5]
+    assert cluster.list_link_ids(1, range(100)) == [1, 3, 5]

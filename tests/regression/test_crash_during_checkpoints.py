@@ -1,5 +1,6 @@
 """Nodes that crash in each checkpoint, under a supervisor that restarts them."""
 
+import signal
 import subprocess
 
 from fault_cluster import make_put, poll_until, wait_for_result
@@ -54,7 +55,9 @@ def test_repaired_nodes_replace_the_last_forest_replica_promptly(make_cluster, t
     cluster.kill_nodes([3])
 
     def is_write_accepted():
-        restart_exited_nodes()  # A crash may have been in progress at the repair.
+        # An injected crash may have been in progress at the repair.
+        assert set(cluster.list_exited_nodes().values()) <= {-signal.SIGKILL}
+        restart_exited_nodes()
         return cluster.send_updates(0, make_put(1, 1, 2, 1))[0] == 200
 
     is_accepted = poll_until(is_write_accepted, 5)

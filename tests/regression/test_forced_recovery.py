@@ -73,6 +73,7 @@ def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
     cluster.put_link(1, 4)
     cluster.set_modes({})
     cluster.wait_for_generation_contact([1, 2])
+    cluster.assert_former_generation_refuses_writes(1)
     cluster.put_link(0, 5)
     assert cluster.list_link_ids(0, range(6)) == [1, 3, 5]
     assert cluster.list_link_ids(1, range(6)) == [1, 2, 4]

@@ -124,11 +124,7 @@ def test_recovery_in_a_partition_does_not_override_the_majority(make_cluster, is
     cluster.put_link(majority[0], 4)
     cluster.set_modes({})
     cluster.wait_for_generation_contact(majority)
-    wait_for_result(
-        lambda: "refuses writes" in str(cluster.fetch_json(majority[0], "/v1/status")["problems"]),
-        "the majority reports the recovery",
-    )
-    assert cluster.send_updates(majority[0], make_put(5, 5, 6, 1))[0] != 200
+    cluster.assert_former_generation_refuses_writes(majority[0])
     for node in cluster.members:
         expected_ids = [1, 3] if node in minority else [1, 2, 4]
         assert cluster.list_link_ids(node, range(6)) == expected_ids
