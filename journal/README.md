@@ -375,6 +375,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-read-after-forced-recovery](bug-python-read-after-forced-recovery.md): The default Python client did not notice that a forced recovery lost its write
 - [bug-python-read-after-restore](bug-python-read-after-restore.md): The default Python client did not notice that a restore lost its write
 - [bug-python-refuses-ordinary-rows](bug-python-refuses-ordinary-rows.md): Python refused ordinary rows
+- [bug-python-refuses-typed-values](bug-python-refuses-typed-values.md): Python applied the rules of tables to a program's own values
 - [bug-python-refuses-unambiguous-inputs](bug-python-refuses-unambiguous-inputs.md): Python refused three inputs that d7e3101 stored
 - [bug-python-rules-depend-on-container](bug-python-rules-depend-on-container.md): Python's input rules depended on the container of the rows
 - [bug-python-split-costs-and-short-rows](bug-python-split-costs-and-short-rows.md): Python stored split costs and short rows that `import` refuses

@@ -2,6 +2,9 @@
 
 **Found by** an independent tester (a model) of [the earlier fix](bug-python-guesses-table-texts.md). The last two rows were leads.
 
+**Partly undone.** Checking the texts of tuples, update objects and graphs [refused correct programs](bug-python-refuses-typed-values.md). The rules for texts
+now apply only to the rows of tables. The rest of this entry, with its costs, describes the first version.
+
 | Stored, unlike by `import` | Cause | Fix |
 |---|---|---|
 | A row of totals and mistyped ids from `itertuples()`, tuples or edges | Only DataFrames and mappings reached `TextCheck` | Every row reaches it, except a `Link`, which a cluster has returned. Subclasses of `str`, such as NumPy's, count as texts. |
@@ -16,7 +19,7 @@ Names that all start with `#`, as hashtags do, are accepted outside a `csv.DictR
 **Limits.** Values that are no longer texts keep their meaning: `7` beside `"3O"`, as `pandas.read_excel` returns them, and a cost that is already a float.
 A batch writer checks each update alone.
 
-**Test.** `test_python_table_texts.py`, with nine containers.
+**Test.** `test_python_table_texts.py`, with nine containers, of which seven remain.
 
 **Cost.** A program that passes `"7"` beside a new name, `"1.251"` beside `"950"`, or tuples with a repeated id must follow the error's remedy.
 CPU time to encode a row, in µs (two alternating runs, each the best of 3, on a loaded machine):

@@ -22,11 +22,9 @@ READERS = [
     lambda text: list(csv.DictReader(io.StringIO(text), delimiter=";")),
     read_frame,
     lambda text: read_frame(text).set_axis(["source", "target", "cost"], axis=1).itertuples(),
-    lambda text: read_frame(text).itertuples(index=False, name=None),
     lambda text: read_frame(text).to_dict("records"),
     read_lists,
-    lambda text: [tuple(map(numpy.str_, row)) for row in read_lists(text)],
-    lambda text: [(*sites, {"weight": cost}) for *sites, cost in read_lists(text)],
+    lambda text: [list(map(numpy.str_, row)) for row in read_lists(text)],
 ]
 REFUSED_ROWS = {
     "1;2;950\n1;2;1.250\n": "thousands separator",
@@ -74,14 +72,10 @@ def test_literal_names_and_stored_names_settle_a_suspect_site(start_cluster):
         assert client.get_link(2).link.site_a == "007"
 
 
-def test_put_objects_and_indexed_tuples_get_the_same_rules(start_cluster):
+def test_indexed_lists_get_the_same_rules(start_cluster):
     with spantree.Client(start_cluster(1).endpoints) as client:
-        with pytest.raises(ValueError, match="'3O' is a name among ids"):
-            client.apply_updates([spantree.Put(1, "20", "30", 5), spantree.Put(2, "3O", "40", 5)])
-        with pytest.raises(ValueError, match="thousands separator"):
-            client.apply_updates([spantree.Reprice(1, "950"), spantree.Reprice(2, "1.251")])
         with pytest.raises(ValueError, match="a final row starts with 'Total'"):
-            rows = [("Ulm", 5, "Jena"), ("Total", 5, "1")]
+            rows = [["Ulm", 5, "Jena"], ["Total", 5, "1"]]
             client.put_links(rows, columns={"site_a": 0, "cost": 1, "site_b": 2})
         assert client.get_total().version == 0
 
@@ -94,7 +88,7 @@ def test_unambiguous_values_of_a_program_are_stored(start_cluster):
             [(1, 2, 5), (2, "Bonn", 5)],
             [("#python", "#java", 5), ("#rust", "#java", 5)],
         ]:
-            client.put_links(rows, replace=True)
+            client.put_links(map(list, rows), replace=True)
             assert client.get_link(2).link[1:3] == rows[1][:2]
 
 
@@ -124,8 +118,6 @@ def test_formula_guard_of_an_export_splits_no_site(start_cluster):
         for read_table in (READERS[1], read_frame, read_lists):
             with pytest.raises(ValueError, match="apostrophe"):
                 client.put_links(read_table(text))
-        with pytest.raises(ValueError, match="apostrophe"):
-            client.apply_updates([spantree.Put(*row) for row in read_lists(text)])
         assert client.get_link(1).link.site_a == "+Nord"
         client.put_links(read_lists(text), literal_names=True)
         assert client.get_link(1).link.site_a == "'+Nord"

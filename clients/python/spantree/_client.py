@@ -1,3 +1,4 @@
+import functools
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
@@ -169,7 +170,7 @@ class Client(TreeReads):
         as for put_links.
         """
         options = ReadOptions(min_version, consistency)
-        accepts_name = self._writer.make_name_check(literal_names)
+        accepts_name = functools.partial(self._reader.accepts_names, literal_names=literal_names)
         if first_link_id is None:
             scenario = EncodedUpdates(
                 updates, columns or {}, None, is_atomic=True, accepts_name=accepts_name

@@ -7,7 +7,7 @@ import itertools
 import json
 import math
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, NamedTuple
@@ -254,6 +254,25 @@ class Reader:
         body = None if content is None else encode_json(content).encode()
         request = Request("POST" if body else "GET", target, body, may_be_stale)
         return self._transport.send_request(request, RetryState(self._timeout_s))
+
+    def accepts_names(self, names: Sequence[str], literal_names: bool) -> bool:
+        """Returns whether all `names` are literal or stored.
+
+        A query refuses a name that is not stored. Its node needs the log's majority only for a name
+        that it does not know, so a local query is never wrong about a name.
+        """
+        if literal_names:
+            return True
+        queries = [encode_query(model.PathMaxQuery(name, name)) for name in names]
+        try:
+            self.fetch_json(
+                "/v1/queries?consistency=local", {"queries": queries}, may_be_stale=True
+            )
+        except SpantreeError as error:
+            if error.code != "invalid_argument":
+                raise
+            return False
+        return True
 
     def send_request(
         self, method: str, target: str, max_timeout_s: float = math.inf

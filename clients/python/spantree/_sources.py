@@ -216,7 +216,7 @@ def _read_data_frame(
         yield from zip(*series)
         text_check = TextCheck(accepts_name, delimiter=None)
         for fields in text_rows:
-            text_check.add_row(fields, layout.first_site_index, is_table_row=True)
+            text_check.add_row(fields, layout.first_site_index)
         text_check.check_rows()
         if check := layout.split_cost_check:
             checked_columns = [get_columns(title)[0].tolist() for title in check.titles]
@@ -380,7 +380,8 @@ def _read_rows(
     row_count, has_put_object, is_from_pandas = 0, False, False
     for row in rows:
         fields: Sequence[Any]
-        first_site_index, is_table_row = None, type(row) not in (Put, Link, Delete, Reprice)
+        # csv.reader yields lists. The values of a tuple, an update or an edge are a program's own.
+        first_site_index, is_table_row = None, type(row) is list
         is_bare = type(row) in (tuple, list) and len(row) > 0
         if type(row) is Delete:
             fields = "delete", row.link_id, None, None, None
@@ -388,7 +389,7 @@ def _read_rows(
             fields = "reprice", row.link_id, None, None, row.cost
         elif is_bare and 3 <= len(row) <= 4 and isinstance(row[-1], dict):
             fields = edges.read_edge(row)
-            first_site_index, is_table_row = 2, False
+            is_table_row = False
         elif is_bare and titles:
             _check_unmapped_values(row, columns)
             fields = mappings.read_fields(dict(enumerate(row)))
@@ -408,19 +409,20 @@ def _read_rows(
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)
             field_count_check.add_row(row_count, row, fields[0], mappings.last_field_titles)
-            first_site_index = mappings.last_first_site_index
+            first_site_index, is_table_row = mappings.last_first_site_index, True
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
             first_site_index = mappings.last_first_site_index
-            is_from_pandas |= type(row).__name__ == "Pandas"
-            is_from_pandas |= type(row).__module__.startswith("pandas.")
+            is_table_row = type(row).__name__ == "Pandas"
+            is_table_row |= type(row).__module__.startswith("pandas.")
+            is_from_pandas |= is_table_row
             if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
                 _check_no_untitled_ids(row, row_count, titles)
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
         float_check.add_row(fields)
-        if type(row) is not Link:  # A cluster has returned its exact values.
-            text_check.add_row(fields, first_site_index, is_table_row)
+        if is_table_row:
+            text_check.add_row(fields, first_site_index)
         if delimiter:
             fields = [*fields[:2], *map(remove_formula_guard, fields[2:4]), fields[4]]
         row_count += 1

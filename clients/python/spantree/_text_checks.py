@@ -7,9 +7,10 @@ from typing import Any
 from ._row_checks import TableError
 from ._values import decode_site, has_formula_guard, remove_formula_guard
 
-# Returns whether a suspect name is literal or stored.
-NameCheck = Callable[[str], bool]
+# Returns whether all of the suspect names are literal or stored.
+NameCheck = Callable[[Sequence[str]], bool]
 
+_NAMES_PER_LOOKUP = 256
 _TOTALS_LABELS = set(
     "total,totals,grand total,sum,summe,gesamt,ergebnis,gesamtergebnis,average,mittelwert".split(
         ","
@@ -26,14 +27,14 @@ def _is_word(site: Any) -> bool:
 
 
 class TextCheck:
-    """Gets the rows of one call, whatever their container."""
+    """Gets those rows of one call that may come from a table or a reader."""
 
     def __init__(self, accepts_name: NameCheck, delimiter: str | None) -> None:
         """`delimiter` is that of a csv.DictReader. Other rows may have been made by a program."""
-        self._accepts_stored_name = accepts_name
+        self._accepts_stored_names = accepts_name
         self._delimiter = delimiter
         self._names = set[str]()
-        self._has_put = self._has_text_id = self._has_table_row = False
+        self._has_put = self._has_text_id = False
         # The names of the first link that has any, unless it is the first link and has two words.
         self._first_names: list[str] | None = None
         self._final_labels: list[str] = []  # Of the consecutive rows of totals up to the last row.
@@ -42,14 +43,8 @@ class TextCheck:
         self._ambiguous_cost = ""
         self._has_integer_cost = self._shows_decimal_point = False
 
-    def add_row(
-        self, fields: Sequence[Any], first_site_index: int | None, is_table_row: bool
-    ) -> None:
-        """`first_site_index` is that of the field in the first column, if that is a site.
-
-        An update object or an edge of a graph is no table row.
-        """
-        self._has_table_row |= is_table_row
+    def add_row(self, fields: Sequence[Any], first_site_index: int | None) -> None:
+        """`first_site_index` is that of the field in the first column, if that is a site."""
         operation, _, site_a, site_b, cost = fields
         if isinstance(cost, str) and not self._shows_decimal_point:
             self._add_cost(cost)
@@ -93,34 +88,40 @@ class TextCheck:
         elif is_new:
             self._comments.append(value)
 
-    def _accepts_name(self, text: str) -> bool:
-        return self._accepts_stored_name(remove_formula_guard(text) if self._delimiter else text)
+    def _accepts_names(self, texts: list[str]) -> bool:
+        names = list(map(remove_formula_guard, texts)) if self._delimiter else texts
+        return self._accepts_stored_names(names)
+
+    def _find_new_name(self, texts: list[str]) -> str | None:
+        """Returns the first of `texts` that is neither literal nor stored."""
+        for start in range(0, len(texts), _NAMES_PER_LOOKUP):
+            if not self._accepts_names(batch := texts[start : start + _NAMES_PER_LOOKUP]):
+                for text in batch:
+                    if not self._accepts_names([text]):
+                        return text
+        return None
 
     def check_rows(self) -> None:
-        for name in self._final_labels:
-            if not self._accepts_name(name):
-                raise TableError(
-                    f"a final row starts with {name!r}; remove the totals, or if that is a site, "
-                    + _LITERAL_NAMES_REMEDY
-                )
-        for name in self._comments if self._has_unmarked_row or self._delimiter else ():
-            if not self._accepts_name(name):
-                raise TableError(
-                    f"the row that starts with {name!r} seems to be commented out; remove it, or "
-                    f"if that is a site, {_LITERAL_NAMES_REMEDY}"
-                )
-        # Only the rows of a csv.DictReader are certain to be from a file, and lose their guards.
-        for name in () if self._delimiter else sorted(filter(has_formula_guard, self._names)):
-            is_suspect = (
-                self._has_table_row or name[1:] in self._names or self._accepts_name(name[1:])
+        if name := self._find_new_name(self._final_labels):
+            raise TableError(
+                f"a final row starts with {name!r}; remove the totals, or if that is a site, "
+                + _LITERAL_NAMES_REMEDY
             )
-            if is_suspect and not self._accepts_name(name):
-                raise TableError(
-                    f"the site {name!r} starts with the apostrophe that a CSV export adds; remove "
-                    f"it, or if it is part of the name, {_LITERAL_NAMES_REMEDY}"
-                )
+        comments = self._comments if self._has_unmarked_row or self._delimiter else []
+        if name := self._find_new_name(comments):
+            raise TableError(
+                f"the row that starts with {name!r} seems to be commented out; remove it, or "
+                f"if that is a site, {_LITERAL_NAMES_REMEDY}"
+            )
+        # Only the rows of a csv.DictReader are certain to be from a file, and lose their guards.
+        guarded_names = [] if self._delimiter else sorted(filter(has_formula_guard, self._names))
+        if name := self._find_new_name(guarded_names):
+            raise TableError(
+                f"the site {name!r} starts with the apostrophe that a CSV export adds; remove "
+                f"it, or if it is part of the name, {_LITERAL_NAMES_REMEDY}"
+            )
         names = self._first_names
-        if self._has_text_id and names and not any(map(self._accepts_name, names)):
+        if self._has_text_id and names and not any(self._accepts_names([each]) for each in names):
             raise TableError(
                 f"the site {names[0]!r} is a name among ids; write the id in plain digits, or if "
                 f"it is a name, {_LITERAL_NAMES_REMEDY}"

@@ -2,10 +2,9 @@
 
 import functools
 import json
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from typing import Any
-from unicodedata import normalize
 from urllib.parse import quote
 
 from . import _model as model
@@ -61,16 +60,13 @@ class Writer:
         self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
 
     def make_name_check(self, literal_names: bool) -> NameCheck:
-        """The check fetches the stored names at most once."""
+        """The check raises WriteError if its lookup fails."""
 
-        @functools.cache
-        def fetch_names() -> set[str]:
+        def accepts_names(names: Sequence[str]) -> bool:
             with self._raise_as_write_error():
-                return {site["name"] for site in self._reader.fetch_json("/v1/sites")["sites"]}
+                return self._reader.accepts_names(names, literal_names)
 
-        return lambda name: (
-            literal_names or not fetch_names().isdisjoint([name, normalize("NFC", name)])
-        )
+        return accepts_names
 
     def make_error(
         self, cause: SpantreeError, stored_count: int, version: int, unknown_count: int = 0
