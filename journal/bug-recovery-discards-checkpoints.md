@@ -20,6 +20,19 @@ its offsets match its links, whereas the checkpoints would make sources repeat r
 **Cost.** Such a plan has format version 2, which release 0.2.0 refuses. A `min_version` between the log's readable end and the checkpoints gets 410, although
 its links are kept, because the unreadable entries may have recorded lost versions.
 
+**Bugs of the fix.** Another independent tester (a model) found four, all in state that only the log has.
+
+- A restore erased the recovered cluster, leaving 1 of 50 links. The lost ranges before and after the checkpoints' version looked like two recoveries of a log
+  without updates. The synthetic snapshot now sets `Restore.stored_update_count`, which only replies had used, and `IsUnused` tests it. Release 0.2.0 ignores
+  the field, so a leader of that release still accepts such a restore until the first write. Test: `test_restore_into_a_recovered_cluster_is_refused`.
+- A truncated log whose snapshot file was deleted was recovered as an empty graph. Its replay reports the first segment as missing, and any damage of that
+  segment counted as proof of an untruncated log. A missing one no longer does. Test: `test_plan_without_log_entries_and_checkpoints_is_refused`.
+- The clock offset of a restore was lost, so two recoveries acknowledged one version for different writes. If the checkpoints' version is ahead of the clock, the
+  plan now uses and stores an upper bound: that version minus the clock's version at a time before the restore. An offset is still lost once the clock has
+  passed the checkpoints' version, and so is the id of the backup's cluster. Test: `test_recovery_from_checkpoints_reuses_no_version`.
+- Still open: the checkpoints of an unfinished restore are served as a complete graph. They do not record the restore's last version, and adding it would change
+  their format, which was not tried. `test_unfinished_restore_stays_unreadable` is marked as an expected failure.
+
 **Tests.** `test_recovery_continues_checkpoints_of_unreadable_logs`, `test_site_names_return_with_the_next_write_that_uses_them`,
 `PlanTest.LogWithoutAReadableEntryNeedsCheckpointsOfOneVersion` and
 `ApplyTest.PowerLossAtEachStepOfTheReplacementOfALogByCheckpoints`.

@@ -9,6 +9,7 @@
 #include "log/segment_format.h"
 #include "log/segment_store.h"
 #include "log/timeline_state.h"
+#include "log/version_gap.h"
 #include "recovery/log_replay.h"
 
 namespace spantree {
@@ -99,8 +100,10 @@ void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Surv
                                 bool is_chosen) {
   const NodeId node = source.node().id();
   const auto checkpoints = ListLaterCheckpoints(survivors, source.log().last_version());
-  // Only a log that was never truncated starts there, so no node needs to have a checkpoint.
-  const bool is_untruncated = source.log_corruption().starts_with(GetSegmentName(1));
+  // A log that has its first segment needs no checkpoint. The replay of a truncated log without its
+  // snapshot file also starts at that segment, and reports it as missing.
+  const bool is_untruncated = source.log_corruption().starts_with(GetSegmentName(1)) &&
+                              !source.log_corruption().ends_with(" is missing");
   if (source.log().history().last_position().index() == 0 &&
       !(is_untruncated && checkpoints.empty())) {
     throw InputError(fmt::format(
@@ -117,6 +120,22 @@ void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Surv
       "all slots at one such version; add the directories of further log members or shard nodes, "
       "restore the damaged file, or discard the later checkpoints with --source-node {0}",
       node, source.log().last_version(), holder, checkpoint->version()));
+}
+
+uint64_t EstimateClockOffset(const wire::RecoveryPlan& plan, uint64_t stored_offset) {
+  const int64_t unix_time_ms = GetLastTimeline(plan.history()).start_unix_time_ms();
+  const Version version(plan.kept_version());
+  if (!plan.has_catalog_version() || version <= GetClockVersion(unix_time_ms, stored_offset)) {
+    return stored_offset;
+  }
+  // The restore followed each timeline that started at version 0, and its base version is at most
+  // `version`.
+  Version min_clock_version(0);
+  for (const wire::Timeline& timeline : plan.history().timelines()) {
+    if (timeline.base_epoch_version() > 0) break;
+    min_clock_version = GetClockVersion(std::min(timeline.start_unix_time_ms(), unix_time_ms), 0);
+  }
+  return version - min_clock_version;
 }
 
 std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan) {
@@ -148,6 +167,9 @@ std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan
   wire::LostVersions& lost_versions = *snapshot.mutable_restore()->mutable_lost_versions();
   *lost_versions.mutable_ranges() = state.GetBounds().lost_versions().ranges();
   AddLostVersions(lost_versions, state.last_header().epoch_version, header.version);
+  lost_versions.set_clock_offset(EstimateClockOffset(plan, lost_versions.clock_offset()));
+  // These ranges can equal those of a log without updates, which would accept a restore.
+  snapshot.mutable_restore()->set_stored_update_count(header.version.value);
   return snapshot.SerializeAsString();
 }
 

@@ -17,6 +17,10 @@ std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySu
 void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
                                 bool is_chosen);
 
+// Returns `stored_offset`, unless `plan` continues checkpoints whose version shows that the damage
+// hides a larger clock offset. It then returns an upper bound of that offset.
+uint64_t EstimateClockOffset(const wire::RecoveryPlan& plan, uint64_t stored_offset);
+
 // Returns the wire::LogSnapshot that replaces the log in `files`. `plan` has a catalog_version.
 std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan);
 

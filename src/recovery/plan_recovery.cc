@@ -215,8 +215,8 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
       [&](const auto& node) { return !FindNodeByAddress(log.placement(), node.address()); }));
   plan.set_kept_version(log.last_version());
   plan.set_max_seen_version(FindMaximum(survivors, &wire::DirectorySummary::max_version));
-  const uint64_t clock_offset =
-      FindMaximum(survivors, [](const auto* each) { return each->log().clock_offset(); });
+  const uint64_t clock_offset = EstimateClockOffset(
+      plan, FindMaximum(survivors, [](const auto* each) { return each->log().clock_offset(); }));
   plan.set_first_version(
       ChooseGapEnd(Version(plan.max_seen_version()), options.unix_time_ms, clock_offset).value);
   for (const auto& [node, summary] : survivors) {
