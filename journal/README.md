@@ -405,6 +405,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-removed-disk-counts-as-image](bug-removed-disk-counts-as-image.md): A removed node's disk and one disk image can lose a write
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-renamed-checkpoints-of-continuing-history](bug-renamed-checkpoints-of-continuing-history.md): The continuing history lost all replicas of its slots
+- [bug-renamed-partition-loses-links](bug-renamed-partition-loses-links.md): A partition that was renamed during a copy lost its links
 - [bug-repeated-plan-chooses-old-log](bug-repeated-plan-chooses-old-log.md): A repeated recovery plan found no checkpoint of a slot
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replaced-copy-keeps-sessions](bug-replaced-copy-keeps-sessions.md): A replaced connector kept the sessions of its copy
@@ -434,6 +435,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-role-exchange-deadlock](bug-role-exchange-deadlock.md): Two nodes that exchanged roles waited for each other's memory
 - [bug-role-exchange-leaves-two-replicas](bug-role-exchange-leaves-two-replicas.md): An exchange of roles could leave the forest with two replicas
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
+- [bug-rollback-after-interrupted-copy](bug-rollback-after-interrupted-copy.md): Release 0.2.0 could not take over a connector after an interrupted copy
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
 - [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one
@@ -445,6 +447,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
 - [bug-session-renewal-stops-after-error](bug-session-renewal-stops-after-error.md): One error ended the renewal of a session
 - [bug-session-retries-after-lost-requests](bug-session-retries-after-lost-requests.md): Clients retried until their timeout after a forced recovery had lost requests of their session
+- [bug-shared-column-stops-copy](bug-shared-column-stops-copy.md): A column that supplied two fields stopped every copy
 - [bug-shifted-row](bug-shifted-row.md): A row with one extra field was stored if its last field was empty
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
 - [bug-signal-hides-superseded-import](bug-signal-hides-superseded-import.md): A superseded import advised an unconditional rerun after a signal

@@ -44,6 +44,7 @@ bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
     }
   };
   Connection reader = connection.OpenSibling();
+  reader.Execute("BEGIN READ ONLY");
   ReadAllRows(reader, table, add_ids, kMaxLinksPerQuery);
   if (query.link_ids.empty()) return false;
   const auto answer = service.Await<boost::json::value>(

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "format/fields.h"
@@ -130,12 +131,13 @@ void ReadRelations(Connection& connection, SourceTable& table) {
 }
 
 // COPY's text format separates fields by tabs, and escapes only these characters and the backslash.
-// The result refers to `texts`.
-RowValues ParseCopyLine(std::string_view line, std::array<std::string, kLinkFieldCount>& texts) {
+// The result has the order of the `column_count` columns in `line`, and refers to `texts`.
+RowValues ParseCopyLine(std::string_view line, size_t column_count,
+                        std::array<std::string, kLinkFieldCount>& texts) {
   constexpr std::string_view kEscapeLetters = "bfnrtv";
   constexpr std::string_view kEscapedCharacters = "\b\f\n\r\t\v";
   RowValues values;
-  for (size_t field = 0; field < kLinkFieldCount; ++field) {
+  for (size_t field = 0; field < column_count; ++field) {
     const std::string_view escaped = line.substr(0, line.find('\t'));
     line.remove_prefix(std::min(escaped.size() + 1, line.size()));
     if (escaped == "\\N") continue;
@@ -153,6 +155,11 @@ RowValues ParseCopyLine(std::string_view line, std::array<std::string, kLinkFiel
     values[field] = {ColumnValue::Kind::kText, text};
   }
   return values;
+}
+
+std::string ReadRelationName(Connection& connection, RelationId relation) {
+  return std::string(
+      connection.Execute("SELECT $1::oid::regclass", {std::to_string(relation)}).GetText(0, 0));
 }
 
 [[noreturn]] void RejectMissingTable(std::string_view name) {
@@ -259,22 +266,40 @@ std::string ReadStorageFingerprint(Connection& connection, const SourceTable& ta
 // may need the user's search_path, and must not run with this role's privileges.
 void ReadAllRows(Connection& connection, const SourceTable& table,
                  const std::function<void(ChangeBatch)>& consume, uint64_t max_row_count) {
-  const std::string columns = fmt::to_string(
-      fmt::join(table.format.columns | std::views::transform(QuoteIdentifier), ", "));
+  // COPY refuses a repeated column, but one column may supply several fields.
+  std::vector<std::string> columns;
+  std::array<size_t, kLinkFieldCount> column_indexes{};
+  for (size_t field = 0; field < kLinkFieldCount; ++field) {
+    const std::string column = QuoteIdentifier(table.format.columns[field]);
+    column_indexes[field] = std::ranges::find(columns, column) - columns.begin();
+    if (column_indexes[field] == columns.size()) columns.push_back(column);
+  }
   const std::string encoding(connection.Execute("SHOW server_encoding").GetText(0, 0));
   ChangeBatch batch;
   std::array<std::string, kLinkFieldCount> texts;
   uint64_t row_count = 0;
-  for (const auto& [relation, name] : table.relation_names) {
-    if (row_count == max_row_count) break;
+  // This also locks all partitions, so none is renamed or truncated before its COPY.
+  connection.Execute(fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE", table.name));
+  for (const RelationId relation : std::views::keys(table.relation_names)) {
+    const std::string name = ReadRelationName(connection, relation);
     connection.ReadCopyLines(
-        fmt::format("COPY {} ({}) TO STDOUT (ENCODING '{}')", name, columns, encoding),
+        fmt::format("COPY {} ({}) TO STDOUT (ENCODING '{}')", name, fmt::join(columns, ", "),
+                    encoding),
         [&](std::string_view line) {
-          batch.AddChange(
-              ParseRowChange(table.format, relation, std::nullopt, ParseCopyLine(line, texts)));
+          const RowValues column_values = ParseCopyLine(line, columns.size(), texts);
+          RowValues values;
+          for (size_t field = 0; field < kLinkFieldCount; ++field) {
+            values[field] = column_values[column_indexes[field]];
+          }
+          batch.AddChange(ParseRowChange(table.format, relation, std::nullopt, values));
           if (batch.IsFull()) consume(std::exchange(batch, {}));
           return ++row_count < max_row_count;
         });
+    if (row_count == max_row_count) break;
+    // The lock does not prevent ALTER SCHEMA RENAME.
+    if (ReadRelationName(connection, relation) != name) {
+      throw TransientError(fmt::format("{} was renamed during its copy", name));
+    }
   }
   consume(std::move(batch));
 }

@@ -56,7 +56,7 @@ struct SyncState {
   std::string configuration;  // The table and the columns of the last copy.
   // ReadSchemaFingerprint at the last copy. Empty while a copy is due.
   std::string fingerprint;
-  uint64_t copy_number = 0;  // Of committed copies.
+  uint64_t copy_number = 0;  // Of the last committed copy, or 0.
   uint64_t timeline = 0;     // Of the last copy. 0 in a state that only release 0.2.0 has used.
   uint64_t cluster_id = 0;   // Of the last copy or resumption. 0 as for `timeline`.
   // The last transaction of the outbox has the chunks after `base_chunk_number`, up to

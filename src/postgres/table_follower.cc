@@ -151,8 +151,12 @@ void TableFollower::Run() {
     writer_->AwaitWrite();
     connection_.Execute("ROLLBACK");
     CheckFingerprint();
-    // The slot of an incomplete copy would only retain the log.
-    if (ReadState(connection_, schema_).fingerprint.empty()) DropSlot(connection_, schema_);
+    if (ReadState(connection_, schema_).fingerprint.empty()) {
+      // The slot of an incomplete copy would only retain the log.
+      DropSlot(connection_, schema_);
+      // The fingerprint omits the names by which a copy reads the relations.
+      CheckDescription();
+    }
     throw;
   }
 }
@@ -304,9 +308,9 @@ void TableFollower::CopyTable() {
   connection_.Execute(
       fmt::format(
           "UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3 || ' 2', "
-          ""
-          "copy_number = copy_number + 1, timeline = {}, cluster_id = {}",
-          schema_, connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId())),
+          "copy_number = copy_number + {}, timeline = {}, cluster_id = {}",
+          schema_, kCopyNumberIncrement, connection_.server().timeline,
+          static_cast<int64_t>(writer_->GetClusterId())),
       {ReadDatabaseId(connection_), FormatConfiguration(table_), state_.fingerprint});
   outbox_->Commit(lsn);
   options_.forces_copy = false;
