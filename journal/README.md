@@ -282,6 +282,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-frozen-primary-hangs-connector](bug-frozen-primary-hangs-connector.md): A primary that had stopped responding blocked the connector
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
 - [bug-full-log-blocks-truncation](bug-full-log-blocks-truncation.md): A full log prevented the checkpoints and replacements that would free it
+- [bug-full-shard-refuses-batch](bug-full-shard-refuses-batch.md): A full shard node refused a default batch of deletes
 - [bug-generated-column-of-child-table](bug-generated-column-of-child-table.md): A generated column of an inheritance child was not refused
 - [bug-grouped-ids-get-wrong-remedy](bug-grouped-ids-get-wrong-remedy.md): The remedy for quoted, space-grouped ids stored them as names
 - [bug-grouped-ids-taken-for-name-marker](bug-grouped-ids-taken-for-name-marker.md): Quoted ids with thousands commas were taken for an export's marker
@@ -454,6 +455,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
 - [bug-silent-replicas-abstain](bug-silent-replicas-abstain.md): Two correct replicas that were down lost to a wrong one
 - [bug-simulator-misses-commits-of-returned-nodes](bug-simulator-misses-commits-of-returned-nodes.md): The simulator's model missed the commits that returned nodes delivered
+- [bug-single-slot-write-exceeds-memory](bug-single-slot-write-exceeds-memory.md): One write to a single slot took its replicas beyond their memory
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
 - [bug-sixth-node-never-settles](bug-sixth-node-never-settles.md): A sixth node left the cluster unsettled for good
 - [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
@@ -495,6 +497,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-test-ports-overlap](bug-test-ports-overlap.md): Two clusters of one test could get the same ports
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
+- [bug-tls-burst-evicts-clients](bug-tls-burst-evicts-clients.md): A burst of clients with tokens was evicted
 - [bug-transfer-exit-before-redirects](bug-transfer-exit-before-redirects.md): A stopping leader exited before the last writes arrived
 - [bug-transfer-on-slow-disks](bug-transfer-on-slow-disks.md): A leadership transfer never completed under load on slow disks
 - [bug-transfer-to-stopping-node](bug-transfer-to-stopping-node.md): The leadership went to a node that was about to exit
@@ -522,6 +525,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-watch-joins-two-clusters](bug-watch-joins-two-clusters.md): A watch continued in another cluster at the same address
 - [bug-watch-truncated-in-partition](bug-watch-truncated-in-partition.md): A partitioned node told a watch that retained changes were gone
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
+- [bug-what-if-blocks-itself](bug-what-if-blocks-itself.md): A what-if on a full node always got 429
 - [bug-write-queue-false-memory-full](bug-write-queue-false-memory-full.md): A queued write got `memory_full` on a half-empty cluster
 - [bug-write-queue-separates-refusals](bug-write-queue-separates-refusals.md): A sequence gap got 504 without a fault
 - [bug-write-queue-stalls-for-silent-replica](bug-write-queue-stalls-for-silent-replica.md): Writes stalled repeatedly after a small forest follower died
