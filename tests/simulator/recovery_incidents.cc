@@ -211,7 +211,9 @@ void OldDiskSimulation::ReturnFormerNodes(const NodeSet& nodes, bool has_majorit
     ++cluster_.counters()["recovery.former_generation_refuses_writes"];
     for (const NodeId node : nodes) {
       const Result<VersionRange> write = WriteUnchecked(node);
-      SPANTREE_CHECK(!write, "node={} acknowledges a write beside its successor", node);
+      SPANTREE_CHECK(!write && write.error().code == wire::UNAVAILABLE,
+                     "node={} answers a write beside its successor with: {}", node,
+                     write ? "success" : write.error().message);
     }
   }
   for (const auto& [node, expected] : expected_generations) {
