@@ -158,7 +158,6 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [ci-time](ci-time.md): The duration of the builds, tests and linters
 - [cost-of-corrections](cost-of-corrections.md): The timing against d7e3101
 - [liveness-simulation](liveness-simulation.md): A simulation that never repairs the failed nodes
-- [what-if-queue-in-simulator](what-if-queue-in-simulator.md): The simulator accepts the documented timeout of the what-if queue
 
 ## Reviews
 

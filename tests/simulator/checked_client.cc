@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/codec/slot_query.h"
 #include "simulator/analysis_model.h"
 
 namespace spantree::sim {
@@ -12,8 +11,6 @@ namespace {
 constexpr Duration kMaxStaleness = std::chrono::seconds(2);
 // The timeout of a slot query and the pause after it.
 constexpr Duration kMaxSlotQueryDelay = std::chrono::milliseconds(1500);
-// A queue that completes fewer what-ifs within kSlotQueueTimeout is stalled, not overloaded.
-constexpr ptrdiff_t kMinCompletedWhatIfCount = 10;
 // No run has so many updates between two responses.
 constexpr uint64_t kMinVersionGap = 1'000'000;
 
@@ -150,29 +147,14 @@ void CheckedClient::AnswerAnalysis(NodeId node, const AnalysisQuery& query,
       },
       [this, query, invocation,
        callback = std::move(callback)](const Result<AnalysisResult>& result) {
-        const bool is_what_if = std::holds_alternative<WhatIfQuery>(query);
         if (result) {
           CheckSuccess(invocation, result->version);
           CheckAnalysis(query, *result);
-          if (is_what_if) what_if_times_.emplace_back(invocation.time, cluster_.world().GetTime());
-        } else if (is_what_if && result.error().code == wire::OVERLOADED &&
-                   HasWaitedBehindWhatIfs(invocation)) {
-          CheckError(invocation, result.error());
-          ++cluster_.counters()["check.what_if_queue_timeout"];
         } else {
           CheckReadError(invocation, result.error());
         }
         callback(result);
       });
-}
-
-// A limit of the API: a node runs one what-if at a time, and others wait for kSlotQueueTimeout.
-bool CheckedClient::HasWaitedBehindWhatIfs(const Invocation& invocation) const {
-  const ptrdiff_t completed_count = std::ranges::count_if(what_if_times_, [&](const auto& times) {
-    return times.first < invocation.time && invocation.time < times.second;
-  });
-  return cluster_.world().GetTime() >= invocation.time + kSlotQueueTimeout &&
-         completed_count >= kMinCompletedWhatIfCount;
 }
 
 void CheckedClient::CheckAnalysis(const AnalysisQuery& query, const AnalysisResult& result) {

@@ -92,7 +92,6 @@ class CheckedClient {
 
   Invocation BeginRead(std::string_view operation, NodeId node, std::optional<Version> min_version);
   bool HasBeenInMinority(const Invocation& invocation) const;
-  bool HasWaitedBehindWhatIfs(const Invocation& invocation) const;
   void CheckSuccess(const Invocation& invocation, Version version);
   void CheckError(const Invocation& invocation, const Error& error);
   void CheckReadError(const Invocation& invocation, const Error& error);
@@ -112,8 +111,6 @@ class CheckedClient {
   bool has_sent_bulk_request_ = false;
   VersionTimeline acknowledged_versions_;
   VersionTimeline read_versions_;
-  // The invocation time and the response time of each successful what-if.
-  std::vector<std::pair<Duration, Duration>> what_if_times_;
   std::optional<Duration> healthy_since_;
   Duration last_recovery_time_ = Duration::min();
   std::map<NodeId, Duration> minority_since_;
