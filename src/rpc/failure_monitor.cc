@@ -268,10 +268,17 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
     }
     return sender;
   }
-  if (message.boot_id() != 0 && message.boot_id() != peer.boot_id &&
-      std::exchange(peer.boot_id, message.boot_id()) != 0) {
-    if (!IsFailed(peer)) ++peer.failure_count;
-    peer.silent_ticks = 0;
+  if (message.boot_id() != 0 && message.boot_id() != peer.boot_id) {
+    // Delayed messages of a former process alternate with those of the current one.
+    const bool is_new = std::ranges::count(peer.known_boot_ids, message.boot_id()) == 0;
+    if (is_new) {
+      std::shift_right(peer.known_boot_ids.begin(), peer.known_boot_ids.end(), 1);
+      peer.known_boot_ids.front() = message.boot_id();
+    }
+    if (std::exchange(peer.boot_id, message.boot_id()) != 0) {
+      if (is_new && !IsFailed(peer)) ++peer.failure_count;
+      peer.silent_ticks = 0;
+    }
   }
   if (message.is_exiting() && !IsFailed(peer)) {
     ++peer.failure_count;

@@ -12,6 +12,7 @@
 //  - A relay forwards probes only to its own recent peers, so the search opens no new path.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -80,8 +81,9 @@ class FailureMonitor {
     bool awaits_reply = false;
     int64_t stale_forest_tick = kNever;
     int64_t silent_ticks = 0;
-    uint64_t failure_count = 0;  // Includes restarts.
-    uint32_t boot_id = 0;
+    uint64_t failure_count = 0;                // Includes restarts.
+    uint32_t boot_id = 0;                      // Of the last message.
+    std::array<uint32_t, 8> known_boot_ids{};  // The most recently learned one is first.
     uint32_t timer_lateness_ms = 0;
     int64_t use_tick = 0;
     int64_t reply_tick = kNever;

@@ -138,6 +138,30 @@ TEST_F(FailureMonitorTest, WatchNoticesARestartThatIsShorterThanTheTimeout) {
   EXPECT_FALSE(monitor.IsFailed(1));
 }
 
+TEST_F(FailureMonitorTest, DelayedMessageOfAFormerProcessIsNoRestart) {
+  std::optional<Envelope> former_message;
+  world().network().SetFilter([&](const Envelope& envelope) {
+    if (!former_message && envelope.sender.node == 1) former_message = envelope;
+    return Verdict::kDeliver;
+  });
+  const NodeWatch first_watch(monitor, 1);
+  world().RunFor(100ms);
+  GetMachine(1).Crash();
+  GetMachine(1).Start();
+  world().RunFor(100ms);
+  ASSERT_TRUE(first_watch.HasFailed());
+  ASSERT_TRUE(former_message);
+
+  const NodeWatch second_watch(monitor, 1);
+  world().network().Send(*former_message);
+  world().RunFor(100ms);
+  EXPECT_FALSE(second_watch.HasFailed());
+  GetMachine(1).Crash();
+  GetMachine(1).Start();
+  world().RunFor(100ms);
+  EXPECT_TRUE(second_watch.HasFailed());
+}
+
 TEST_F(FailureMonitorTest, UnansweredRequestMonitorsItsNodeForALimitedTime) {
   GetMachine(1).Crash();
   EXPECT_FALSE(CallNode(0, 1));
