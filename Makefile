@@ -66,11 +66,12 @@ build-release: build/release/build.ninja
 build-previous-release:
 	if git cat-file -e $(PREVIOUS_RELEASE); then $(MAKE) build/previous-release/spantree; fi
 
+# With $(MAKE), a dry run would enter the directory that it has not created.
 build/previous-release/spantree: | build-packages
 	rm -rf $(@D) && mkdir -p $(@D)/source
 	git archive --output $(@D)/source.tar $(PREVIOUS_RELEASE)
 	tar --extract --file $(@D)/source.tar --directory $(@D)/source
-	$(MAKE) -C $(@D)/source build
+	make -C $(@D)/source build
 	mv $(@D)/source/build/release/bin/spantree $@
 	rm -rf $(@D)/source $(@D)/source.tar
 
