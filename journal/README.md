@@ -158,6 +158,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [ci-time](ci-time.md): The duration of the builds, tests and linters
 - [cost-of-corrections](cost-of-corrections.md): The timing against d7e3101
 - [liveness-simulation](liveness-simulation.md): A simulation that never repairs the failed nodes
+- [test-harness-races](test-harness-races.md): Two failures that the tests caused themselves
 
 ## Reviews
 
@@ -235,6 +236,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-data-directory-entry-not-synced](bug-data-directory-entry-not-synced.md): The entry of an existing data directory was never synced
 - [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
+- [bug-delayed-message-counts-as-restart](bug-delayed-message-counts-as-restart.md): Each delayed message of a former process counted as two restarts
 - [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
 - [bug-deposed-leader-delta](bug-deposed-leader-delta.md): A deposed leader stored the delta of its successor's updates
 - [bug-directory-sync-failures-ignored](bug-directory-sync-failures-ignored.md): Replicas moved back to a node whose directory syncs failed

@@ -78,6 +78,13 @@ def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(nod
     assert [nodes.read_total_cost(index) for index in range(3)] == ["2"] * 3
 
 
+def read_without_final_sync_marker(path):
+    """A start adds the 96-byte marker if SIGKILL came between a record and its marker."""
+    content = path.read_bytes().rstrip(b"\0")
+    magic_offset = content.find(b"SPTRSYNC", -32)
+    return content if magic_offset < 0 else content[: magic_offset - 64].rstrip(b"\0")
+
+
 @pytest.mark.parametrize("returning_node", [0, 4], ids=["log_member", "forest_and_shard"])
 def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluster, returning_node):
     cluster = start_cluster(5, "--roles", "log:3,forest+shard:2")
@@ -98,11 +105,11 @@ def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluste
 
     directory = cluster.directory / f"node-{returning_node}"
     paths = [*directory.glob("*/*.checkpoint"), *directory.glob("log/segment-*")]
-    expected_contents = [path.read_bytes().rstrip(b"\0") for path in paths]
+    expected_contents = [read_without_final_sync_marker(path) for path in paths]
     cluster.restart_node(returning_node)
     assert_refuses_all_requests(cluster.endpoints[returning_node], "recovered as generation")
     cluster.kill_node(returning_node)
-    assert [path.read_bytes().rstrip(b"\0") for path in paths] == expected_contents
+    assert [read_without_final_sync_marker(path) for path in paths] == expected_contents
 
     cluster.empty_data_directory(returning_node)
     cluster.restart_node(returning_node)

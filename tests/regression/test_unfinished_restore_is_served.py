@@ -45,8 +45,9 @@ def test_unfinished_restore_stays_unreadable(make_cluster, tmp_path, is_damaged)
         (target.get_data_directory(0) / "log/snapshot").write_bytes(b"damaged")
 
     plan = target.plan_recovery([0])
-    if plan.returncode != 0:
+    if is_damaged and plan.returncode != 0:
         return
+    assert plan.returncode == 0, plan.stderr
     assert target.apply_plan(0).returncode == 0
     target.start_nodes([0])
 

@@ -18,6 +18,8 @@ enum class Phase : uint8_t {
 
 // `last_epoch` is that of the leader's log, which its messages reveal in the first phase.
 bool IsLost(Phase phase, NodeId leader, Epoch& last_epoch, const Envelope& envelope) {
+  // Another fault can restart the suspended leader, and no process loses messages to itself.
+  if (envelope.sender.node == leader && envelope.destination.node == leader) return false;
   const wire::LogMessage& message = envelope.message.log();
   if (phase == Phase::kUnreplicated) {
     const auto& entries = message.raft().append_request().entries();
