@@ -78,11 +78,13 @@ def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(nod
     assert [nodes.read_total_cost(index) for index in range(3)] == ["2"] * 3
 
 
-def read_without_final_sync_marker(path):
+def assert_content_is_unchanged(path, expected_content):
     """A start adds the 96-byte marker if SIGKILL came between a record and its marker."""
     content = path.read_bytes().rstrip(b"\0")
     magic_offset = content.find(b"SPTRSYNC", -32)
-    return content if magic_offset < 0 else content[: magic_offset - 64].rstrip(b"\0")
+    if magic_offset >= 0 and b"SPTRSYNC" not in expected_content[-32:]:
+        content = content[: magic_offset - 64].rstrip(b"\0")
+    assert content == expected_content, path
 
 
 @pytest.mark.parametrize("returning_node", [0, 4], ids=["log_member", "forest_and_shard"])
@@ -105,11 +107,12 @@ def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluste
 
     directory = cluster.directory / f"node-{returning_node}"
     paths = [*directory.glob("*/*.checkpoint"), *directory.glob("log/segment-*")]
-    expected_contents = [read_without_final_sync_marker(path) for path in paths]
+    expected_contents = {path: path.read_bytes().rstrip(b"\0") for path in paths}
     cluster.restart_node(returning_node)
     assert_refuses_all_requests(cluster.endpoints[returning_node], "recovered as generation")
     cluster.kill_node(returning_node)
-    assert [read_without_final_sync_marker(path) for path in paths] == expected_contents
+    for path, expected_content in expected_contents.items():
+        assert_content_is_unchanged(path, expected_content)
 
     cluster.empty_data_directory(returning_node)
     cluster.restart_node(returning_node)
