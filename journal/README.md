@@ -13,6 +13,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [large-requests](large-requests.md): Requests of 1,000,000 updates
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [epoch-roofline](epoch-roofline.md): The roofline of an epoch
+- [where-the-time-goes](where-the-time-goes.md): The full graph's epochs by stage, node and resource
 - [earlier-figures](earlier-figures.md): Figures from before the second design was complete
 - [figures-before-0.2.0](figures-before-0.2.0.md): Measurements between releases 0.1.0 and 0.2.0
 - [feature-times](feature-times.md): The first timings of each feature
