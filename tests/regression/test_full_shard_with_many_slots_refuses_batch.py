@@ -11,7 +11,10 @@ from test_epoch_memory import (
     start_cluster,
 )
 
-KNOWN_ISSUE = mark_known_issue("the floor for a batch omits the queued certificates")
+# The batch is accepted if the nodes' last reports happen to show enough free memory.
+KNOWN_ISSUE = mark_known_issue(
+    "the floor for a batch omits the queued certificates", is_strict=False
+)
 
 
 @pytest.mark.parametrize("slot_count", [3, pytest.param(12, marks=KNOWN_ISSUE)])
