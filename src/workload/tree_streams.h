@@ -1,6 +1,8 @@
 // The update streams that target tree links.
 #pragma once
 
+#include <deque>
+
 #include "workload/partition_stream.h"
 
 namespace spantree::workload {
@@ -34,6 +36,63 @@ class TreeHitStream : public PartitionStream {
   std::vector<uint32_t> intact_links_;
   std::vector<uint32_t> modified_links_;
   const uint64_t max_modified_count_;
+};
+
+// Every second update deletes or raises one of `central_links`, or restores the one that was
+// modified first. Few are modified at a time, since each such cut moves the middle of the tree. The
+// other updates are those of a TreeHitStream on the rest of the tree.
+class CentralCutStream : public PartitionStream {
+ public:
+  // `central_links` is a subset of the initial tree, with the most balanced link first.
+  CentralCutStream(const Workload& workload, const std::vector<uint32_t>& central_links,
+                   Partition stream_partition)
+      : PartitionStream(workload, stream_partition),
+        central_links_(SelectOwnedLinks(central_links)),
+        is_modified_(central_links_.size()),
+        max_modified_count_(std::min<uint64_t>(1 + stream_partition.GetShare(kMaxModifiedCount),
+                                               (central_links_.size() + 7) / 8)),
+        other_stream_(workload, SelectOtherLinks(workload, central_links), /*delete_share=*/0.5,
+                      {stream_partition.index, stream_partition.count,
+                       MixBits(stream_partition.stream_seed + 1)}) {}
+
+  Update DrawUpdate() override {
+    if (update_count_++ % 2 == 1 || central_links_.empty()) return other_stream_.DrawUpdate();
+    if (modified_ranks_.size() == max_modified_count_) {
+      const size_t rank = modified_ranks_.front();
+      modified_ranks_.pop_front();
+      is_modified_[rank] = false;
+      return MakeRestore(central_links_[rank]);
+    }
+    size_t rank = 0;
+    do {
+      const double uniform = random().DrawReal();
+      rank = static_cast<size_t>(uniform * uniform * uniform * central_links_.size());
+    } while (is_modified_[rank]);
+    is_modified_[rank] = true;
+    modified_ranks_.push_back(rank);
+    return random().DrawBool(0.5) ? MakeDelete(central_links_[rank])
+                                  : DrawReprice(central_links_[rank], 1.1, 3);
+  }
+
+ private:
+  // Over all partitions. At 50,000 updates/s a link is restored after 0.3 s, so in a later epoch.
+  static constexpr uint64_t kMaxModifiedCount = 4'000;
+
+  static std::vector<uint32_t> SelectOtherLinks(const Workload& workload,
+                                                const std::vector<uint32_t>& central_links) {
+    std::vector<bool> is_central(workload.graph().link_count());
+    for (const uint32_t link_index : central_links) is_central[link_index] = true;
+    std::vector<uint32_t> link_indexes = workload.initial_tree();
+    std::erase_if(link_indexes, [&](uint32_t link_index) { return is_central[link_index]; });
+    return link_indexes;
+  }
+
+  const std::vector<uint32_t> central_links_;
+  std::vector<bool> is_modified_;  // By index in `central_links_`.
+  const uint64_t max_modified_count_;
+  std::deque<size_t> modified_ranks_;
+  TreeHitStream other_stream_;
+  uint64_t update_count_ = 0;
 };
 
 // Draws the partition's updates of each round.

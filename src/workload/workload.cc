@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint64_t kQuerySeedOffset = 0x3000'0000'0000;
 constexpr uint64_t kMaxBurstSize = 400'000;
+constexpr uint64_t kSitesPerCentralLink = 50;
+constexpr uint64_t kMinCentralLinkCount = 200;
 
 std::vector<uint32_t> GetInitialTree(const SyntheticGraph& graph, const WorkloadOptions& options) {
   if (options.cache_directory.empty()) return ComputeInitialTree(graph, options.thread_count);
@@ -53,6 +55,7 @@ const std::map<std::string, WorkloadKind>& GetWorkloadNames() {
       {"random", WorkloadKind::kRandom},
       {"tree-hits", WorkloadKind::kTreeHits},
       {"middle-cuts", WorkloadKind::kMiddleCuts},
+      {"central-cuts", WorkloadKind::kCentralCuts},
       {"hubs", WorkloadKind::kHubs},
       {"burst", WorkloadKind::kBurst},
       {"price-regions", WorkloadKind::kPriceRegions},
@@ -104,6 +107,11 @@ Workload::Workload(const WorkloadOptions& options)
   if (kind_ == WorkloadKind::kSingleCuts) {
     middle_links_ = FindMostBalancedLinks(*graph_, initial_tree_, kMaxCountedCuts);
   }
+  if (kind_ == WorkloadKind::kCentralCuts) {
+    middle_links_ = FindMostBalancedLinks(
+        *graph_, initial_tree_,
+        std::max(kMinCentralLinkCount, graph_->site_count() / kSitesPerCentralLink));
+  }
   if (kind_ == WorkloadKind::kTreeRaises) {
     raise_rounds_ = std::make_unique<RaiseRounds>(*graph_, initial_tree_, options.thread_count);
   }
@@ -134,6 +142,9 @@ std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) 
     return std::make_unique<SingleCutStream>(*this, middle_links_, partition);
   if (kind_ == WorkloadKind::kMiddleCuts) {
     return std::make_unique<MiddleCutStream>(*this, middle_links_, partition);
+  }
+  if (kind_ == WorkloadKind::kCentralCuts) {
+    return std::make_unique<CentralCutStream>(*this, middle_links_, partition);
   }
   return std::make_unique<MixedStream>(*this, /*hub_share=*/kind_ == WorkloadKind::kHubs ? 0.5 : 0,
                                        partition);

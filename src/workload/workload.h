@@ -35,7 +35,8 @@ enum class WorkloadKind : uint8_t {
   kTies,
   kTreeBurst,
   kTreeRaises,
-  kRegionReprice
+  kRegionReprice,
+  kCentralCuts
 };
 
 const std::map<std::string, WorkloadKind>& GetWorkloadNames();
@@ -115,7 +116,7 @@ class Workload {
   WorkloadKind kind_;
   std::unique_ptr<SyntheticGraph> graph_;
   std::vector<uint32_t> initial_tree_;
-  std::vector<uint32_t> middle_links_;         // Only for kMiddleCuts and kSingleCuts.
+  std::vector<uint32_t> middle_links_;         // For kMiddleCuts, kSingleCuts and kCentralCuts.
   std::unique_ptr<RaiseRounds> raise_rounds_;  // Only for kTreeRaises.
 };
 

@@ -32,6 +32,7 @@ def test_script_prints_the_lag_last(tmp_path, workload, burst_update_count):
         "tree-hits",
         "tree-raises",
         "middle-cuts",
+        "central-cuts",
         "hubs",
         "single-cuts",
         "price-regions",

@@ -210,6 +210,29 @@ TEST_P(TopologyTest, MiddleCutsStayNearTheMiddle) {
   }
 }
 
+TEST_P(TopologyTest, CentralCutsOfConcurrentStreamsHitTheTreeAndSeparateMoreSitesThanTreeHits) {
+  const auto count_separated_sites = [](WorkloadKind kind) {
+    const Workload workload = CreateWorkload(kind);
+    GraphModel model(workload.graph());
+    const std::array streams = {workload.CreateUpdateStream({0, 2}),
+                                workload.CreateUpdateStream({1, 2})};
+    size_t site_count = 0;
+    for (int index = 0; index < 20'000; ++index) {
+      const Update update = streams[index % 2]->DrawUpdate();
+      if (index % 201 == 0 && update.operation != Operation::kPut) {
+        EXPECT_TRUE(model.ComputeTree().contains(update.link.id)) << index;
+        site_count += model.CountSmallerSide(update.link.id);
+      }
+      model.Apply(update);
+    }
+    return site_count;
+  };
+  const size_t central_site_count = count_separated_sites(WorkloadKind::kCentralCuts);
+  // The tree of two regions is two paths, on which a random link is already central.
+  if (GetParam() == Topology::kTwoRegions) return;
+  EXPECT_GT(central_site_count, count_separated_sites(WorkloadKind::kTreeHits));
+}
+
 TEST_P(TopologyTest, SingleCutsHaveTheReportedCrossingLinks) {
   const Workload workload = CreateWorkload(WorkloadKind::kSingleCuts);
   GraphModel model(workload.graph());
