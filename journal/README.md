@@ -440,7 +440,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-role-exchange-deadlock](bug-role-exchange-deadlock.md): Two nodes that exchanged roles waited for each other's memory
 - [bug-role-exchange-leaves-two-replicas](bug-role-exchange-leaves-two-replicas.md): An exchange of roles could leave the forest with two replicas
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
-- [bug-rollback-after-interrupted-copy](bug-rollback-after-interrupted-copy.md): Release 0.2.0 could not take over a connector after an interrupted copy
+- [bug-rollback-after-interrupted-copy](bug-rollback-after-interrupted-copy.md): Release 0.2.0 misread the remains of an interrupted copy
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
 - [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one

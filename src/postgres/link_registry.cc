@@ -112,7 +112,7 @@ void LinkRegistry::FinishCopy() {
   if (!table_.has_unique_key) RejectDuplicateCopiedKeys();
   DeleteLinks(fmt::format("SELECT id, copy_number <= {} FROM {} WHERE {}", copy_number_,
                           registry_table_, FormatUncopiedCondition()));
-  copy_number_ += kCopyNumberIncrement;
+  ++copy_number_;
   connection_.Execute(fmt::format("DELETE FROM {}.copied_ids", schema_));
 }
 
@@ -252,8 +252,7 @@ void LinkRegistry::StoreRows(bool is_copy) {
         IS DISTINCT FROM (batch.relation, batch.site_a, batch.site_b) THEN UPDATE
         SET relation = batch.relation, copy_number = {2}.copy_number,
             site_a = batch.site_a, site_b = batch.site_b)",
-                  registry_table_, copy_number_ + (is_copy ? kCopyNumberIncrement : 0),
-                  is_copy ? "stored" : "batch"),
+                  registry_table_, copy_number_ + (is_copy ? 1 : 0), is_copy ? "stored" : "batch"),
       {columns[0].Finish(), columns[1].Finish(), columns[2].Finish(), columns[3].Finish()});
 }
 

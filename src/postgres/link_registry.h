@@ -14,10 +14,6 @@
 
 namespace spantree::postgres {
 
-// Release 0.2.0 gives its next copy the state's copy_number + 1. It would take an abandoned copy's
-// rows with that number for rows that it has already copied.
-inline constexpr uint64_t kCopyNumberIncrement = 2;
-
 // Contains every link that the source has put, unless the database has lost transactions.
 IdRange ReadRegisteredIdRange(Connection& connection, const std::string& schema);
 

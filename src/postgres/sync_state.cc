@@ -46,6 +46,22 @@ constexpr const char* kSchemaAdditions = R"(
     CREATE TABLE {0}.unresolved_tree_links (
       id bigint PRIMARY KEY, tree oid NOT NULL, site_a bigint NOT NULL, site_b bigint NOT NULL))";
 
+// Only release 0.2.0 changes `owner` without `owner_start_time_us`. It holds SyncLock::kLinks then,
+// so the copy's session has ended. ENABLE ALWAYS overrides a role's session_replication_role.
+constexpr const char* kRollbackTriggerDefinition = R"(
+    CREATE OR REPLACE FUNCTION {0}.discard_incomplete_copy() RETURNS trigger
+      LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+      BEGIN
+        DELETE FROM {0}.links WHERE copy_number > OLD.copy_number;
+        DELETE FROM {0}.copy_outbox WHERE chunk_number > OLD.last_chunk_number;
+        RETURN NULL;
+      END $$;
+    CREATE OR REPLACE TRIGGER discard_incomplete_copy AFTER UPDATE OF owner ON {0}.state
+      FOR EACH ROW WHEN (OLD.fingerprint = '' AND NEW.owner <> OLD.owner
+                         AND NEW.owner_start_time_us = OLD.owner_start_time_us)
+      EXECUTE FUNCTION {0}.discard_incomplete_copy();
+    ALTER TABLE {0}.state ENABLE ALWAYS TRIGGER discard_incomplete_copy)";
+
 // `schema` needs no quotes. A replication connection accepts no parameters.
 std::string FormatLockHolderQuery(std::string_view columns, const std::string& schema,
                                   SyncLock lock) {
@@ -117,13 +133,16 @@ void ValidateSchemaOwner(Connection& connection, const std::string& schema) {
         SELECT nspname::text, nspowner FROM pg_namespace WHERE nspname = $1
         UNION ALL
         SELECT oid::regclass::text, relowner FROM pg_class WHERE relnamespace = to_regnamespace($1)
-      ) AS objects(name, owner) 
+        UNION ALL
+        SELECT oid::regprocedure::text, proowner FROM pg_proc
+        WHERE pronamespace = to_regnamespace($1)
+      ) AS objects(name, owner)
       WHERE NOT (pg_has_role(owner, current_user, 'MEMBER') AND pg_has_role(owner, 'USAGE')))",
                                           {schema});
   if (rows.GetRowCount() == 0) return;
   throw InputError(fmt::format(
       "{0} belongs to the role {1}, but the connector runs as {2}; connect as {1}, or make "
-      "{2} the owner of the schema {3} and its tables",
+      "{2} the owner of the schema {3} and its objects",
       rows.GetText(0, 0), rows.GetText(0, 1), rows.GetText(0, 2), schema));
 }
 
@@ -171,6 +190,10 @@ SyncState ReadState(Connection& connection, const std::string& schema) {
 void ClearTable(Connection& connection, const std::string& table) {
   connection.Execute("DELETE FROM " + table);
   connection.Execute("VACUUM " + table);
+}
+
+void CreateRollbackTrigger(Connection& connection, const std::string& schema) {
+  connection.Execute(fmt::format(kRollbackTriggerDefinition, schema));
 }
 
 SyncOwner TakeOwnership(Connection& connection, const std::string& schema) {

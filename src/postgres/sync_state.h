@@ -68,13 +68,14 @@ struct SyncState {
 
   // See GetMappedLinkIdRange.
   bool HasOwnLinkIdRange() const { return format_version >= 2; }
+  bool IsReadableByPreviousRelease() const { return format_version == 1; }
 };
 
 enum class SyncLock : uint8_t { kLinks, kTreeTable, kCopyReader, kSlotCreation };
 
 // Distinguishes a database from its dumps and from all other databases, but not from its standbys.
 std::string ReadDatabaseId(Connection& connection);
-// Throws InputError if another role owns the schema or one of its tables.
+// Throws InputError if another role owns the schema or one of its tables or functions.
 void ValidateSchemaOwner(Connection& connection, const std::string& schema);
 std::optional<SyncState> FindState(Connection& connection, const std::string& schema);
 // Throws std::runtime_error if the schema has been dropped.
@@ -82,6 +83,11 @@ SyncState ReadState(Connection& connection, const std::string& schema);
 
 // Deletes all rows, and frees their space. TRUNCATE would wait for the end of a running pg_dump.
 void ClearTable(Connection& connection, const std::string& table);
+
+// Release 0.2.0 assumes that a copy is one transaction. It would delete the links of an incomplete
+// copy's keys, which may belong to another writer, and count that copy's chunks as its own. The
+// trigger removes both in the statement by which that release takes ownership.
+void CreateRollbackTrigger(Connection& connection, const std::string& schema);
 
 // Creates the schema if necessary, takes SyncLock::kLinks, and replaces SyncState::owner.
 SyncOwner TakeOwnership(Connection& connection, const std::string& schema);

@@ -232,6 +232,7 @@ void TableFollower::CountSlotInvalidation() {
 // the rows of one that is created and dropped between two checks of the fingerprint.
 void TableFollower::PrepareCopy() {
   CountSlotInvalidation();
+  if (state_.IsReadableByPreviousRelease()) CreateRollbackTrigger(connection_, schema_);
   std::string sql = fmt::format(
       "BEGIN; UPDATE {0}.state SET fingerprint = ''; DROP PUBLICATION IF EXISTS {0}; "
       "CREATE PUBLICATION {0}",
@@ -308,9 +309,8 @@ void TableFollower::CopyTable() {
   connection_.Execute(
       fmt::format(
           "UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3 || ' 2', "
-          "copy_number = copy_number + {}, timeline = {}, cluster_id = {}",
-          schema_, kCopyNumberIncrement, connection_.server().timeline,
-          static_cast<int64_t>(writer_->GetClusterId())),
+          "copy_number = copy_number + 1, timeline = {}, cluster_id = {}",
+          schema_, connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId())),
       {ReadDatabaseId(connection_), FormatConfiguration(table_), state_.fingerprint});
   outbox_->Commit(lsn);
   options_.forces_copy = false;

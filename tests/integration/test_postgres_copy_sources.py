@@ -111,3 +111,27 @@ def test_previous_release_takes_over_after_a_copy(sync, is_interrupted):
     sync.binary = PREVIOUS_RELEASE_BINARY
     wait_for_copy(sync.start_connector("--recopy"))
     assert sync.export_links() == sync.read_table_links(sync.rows_query)
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE_BINARY.exists(), reason="release 0.2.0 is not built")
+@pytest.mark.parametrize("replication_role", ["origin", "replica"])
+def test_previous_release_ignores_the_keys_and_chunks_of_an_abandoned_copy(sync, replication_role):
+    sync.flags["--tree-table"] = ""
+    sync.execute_sql(
+        f"""{INTEGER_TABLE} {format_insert(1, 50)} CREATE TABLE draft (LIKE links);
+        ALTER TABLE draft REPLICA IDENTITY FULL;
+        INSERT INTO draft SELECT generate_series(100, 200) UNION ALL SELECT 100;
+        ALTER ROLE ALL SET session_replication_role = {replication_role}"""
+    )
+    sync.binary = PREVIOUS_RELEASE_BINARY
+    sync.start_connector().wait_for_log("following")
+    other_link = {"link_id": "100", "site_a": "1", "site_b": "2", "cost": "7"}
+    sync.cluster.client.write_updates([{"op": "put", **other_link}])
+    sync.binary = BINARY
+    abandoned = sync.start_connector("--recopy", "--batch-rows", "10", table="draft")
+    assert "same key" in abandoned.wait_for_error()
+    sync.binary = PREVIOUS_RELEASE_BINARY
+    connector = sync.start_connector()
+    wait_for_copy(connector)
+    assert sync.export_links().keys() == {"100", *sync.read_table_links(sync.rows_query)}
+    assert connector.read_log().count("copying the table again") == 1, connector.read_log()

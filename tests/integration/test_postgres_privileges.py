@@ -41,6 +41,10 @@ def test_objects_of_another_role_are_refused(sync):
     assert sync.execute_sql("SELECT tablename FROM pg_tables WHERE schemaname ^@ 'spantree'") == []
     sync.execute_sql("ALTER SCHEMA spantree_postgres OWNER TO postgres")
     assert "belongs to the role other" in sync.start_connector(tree_table="old").wait_for_error()
+    function = "FUNCTION spantree_postgres.discard_incomplete_copy()"
+    sync.execute_sql(f"CREATE {function} RETURNS int RETURN 1; ALTER {function} OWNER TO other")
+    assert "copy() belongs to the role other" in sync.start_connector().wait_for_error()
+    sync.execute_sql(f"DROP {function}")
     sync.start_connector()
     sync.verify_state()
 
