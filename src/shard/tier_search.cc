@@ -1,5 +1,6 @@
 #include "shard/tier_search.h"
 
+#include "graph/parallel_algorithms.h"
 #include "graph/radix_sort.h"
 #include "shard/entry_filter.h"
 
@@ -17,9 +18,10 @@ constexpr uint64_t kNsPerCandidate = 12;
 
 // A group that covers fewer blocks does not gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
-constexpr size_t kRangesPerTask = 1024;
-constexpr size_t kMixedPartsPerTask = 128;
-constexpr size_t kMixedBlocksPerTask = 32;
+// The estimated work that repays waking a compute thread.
+constexpr uint64_t kMinCostPerThreadNs = 50'000;
+constexpr size_t kMinTasksPerThread = 4;
+constexpr size_t kMaxItemsPerTask = 128;
 constexpr size_t kRunsPerBatch = 256;
 constexpr size_t kCandidatesPerBatch = 128;
 constexpr size_t kRunPrefetchDistance = 8;
@@ -53,8 +55,42 @@ class TierSearch::Worker {
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() {
-    budget_.AddCost(cost_ns_);
+    budget_.AddCost(cost_ns_ - reported_cost_ns_);
     budget_.AddExaminedLinks(examined_count_);
+  }
+
+  // Calls `visit(worker, index)` for each index below `count`, and finishes the runs. The cost of
+  // an index is unknown beforehand and varies a thousandfold. So this worker starts alone, and the
+  // compute threads join once its cost so far predicts enough remaining work.
+  template <class Visit>
+  void RunWorkers(size_t count, Visit visit) {
+    const size_t thread_count = GetComputeThreadCount();
+    const size_t task_size =
+        thread_count == 1
+            ? count
+            : std::clamp<size_t>(count / (kMinTasksPerThread * thread_count), 1, kMaxItemsPerTask);
+    const auto run_task = [&](Worker& worker, size_t begin) {
+      for (size_t index = begin; index < std::min(begin + task_size, count); ++index) {
+        visit(worker, index);
+      }
+      worker.FinishRuns();
+    };
+    const uint64_t start_cost_ns = cost_ns_;
+    size_t begin = 0;
+    while (begin < count) {
+      run_task(*this, begin);
+      begin = std::min(begin + task_size, count);
+      const uint64_t remaining_ns = (cost_ns_ - start_cost_ns) * (count - begin) / begin;
+      if (IndexRanges(remaining_ns, kMinCostPerThreadNs).size() > 1) break;
+    }
+    if (begin == count) return;
+    std::atomic<size_t> next_begin = begin;
+    RunInParallel(std::min(thread_count, (count - begin - 1) / task_size + 1), [&](size_t) {
+      Worker worker(search_, groups_, best_ranks_, budget_);
+      for (size_t task_begin = 0; (task_begin = next_begin.fetch_add(task_size)) < count;) {
+        run_task(worker, task_begin);
+      }
+    });
   }
 
   // [first, last] is a part of `interval`, within which no link needs to be found. The result is
@@ -110,14 +146,15 @@ class TierSearch::Worker {
       inner_blocks.emplace_back(FindMinRank(block, kinds, BlockKind::kOuter), block);
     }
     std::ranges::sort(inner_blocks);
-    for (const auto& [min_rank, block] : inner_blocks) {
-      if (min_rank >= GetBestRank(group)) break;
+    RunWorkers(inner_blocks.size(), [&](Worker& worker, size_t index) {
+      const auto [min_rank, block] = inner_blocks[index];
+      if (min_rank >= GetBestRank(group)) return;
       const Range whole = GetBlockRange(block, group);
-      SearchRange(whole.first, whole.last,
-                  *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
-      FinishRuns();
-    }
-    RunWorkers(mixed_parts.size(), kMixedPartsPerTask, [&](Worker& worker, size_t index) {
+      worker.SearchRange(whole.first, whole.last,
+                         *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
+      worker.FinishRuns();
+    });
+    RunWorkers(mixed_parts.size(), [&](Worker& worker, size_t index) {
       const MixedPart& part = mixed_parts[index];
       worker.SearchRange(part.first, part.last, *part.interval);
     });
@@ -132,7 +169,7 @@ class TierSearch::Worker {
       }
       begin = end;
     }
-    RunWorkers(mixed_blocks.size(), kMixedBlocksPerTask, [&](Worker& worker, size_t index) {
+    RunWorkers(mixed_blocks.size(), [&](Worker& worker, size_t index) {
       worker.SearchMixedBlockFromOutside(intervals, mixed_blocks[index]);
     });
   }
@@ -172,16 +209,6 @@ class TierSearch::Worker {
     Range::Kind kind;  // Of the interval.
   };
 
-  // Calls `visit(worker, index)` for each index below `count`, on the compute threads.
-  template <class Visit>
-  void RunWorkers(size_t count, size_t grain_size, Visit visit) const {
-    IndexRanges(count, grain_size).VisitRanges([&](size_t, size_t begin, size_t end) {
-      Worker worker(search_, groups_, best_ranks_, budget_);
-      for (size_t index = begin; index < end; ++index) visit(worker, index);
-      worker.FinishRuns();
-    });
-  }
-
   uint32_t GetBlock(uint32_t position) const { return position >> index_.block_shift(); }
   Range GetBlockRange(uint32_t block, uint32_t group) const {
     return {block << index_.block_shift(), index_.GetLastPosition(block), group, kInside};
@@ -194,8 +221,10 @@ class TierSearch::Worker {
   }
 
   bool IsBudgetExceeded() {
-    if (cost_ns_ > kMaxUnreportedCostNs) budget_.AddCost(std::exchange(cost_ns_, 0));
-    return budget_.IsExceeded(cost_ns_);
+    if (cost_ns_ - reported_cost_ns_ > kMaxUnreportedCostNs) {
+      budget_.AddCost(cost_ns_ - std::exchange(reported_cost_ns_, cost_ns_));
+    }
+    return budget_.IsExceeded(cost_ns_ - reported_cost_ns_);
   }
 
   // Of the links from `block` to a block of `kind`, or UINT32_MAX.
@@ -425,7 +454,8 @@ class TierSearch::Worker {
   const RoundGroups& groups_;
   std::span<uint32_t> best_ranks_;
   SearchBudget& budget_;
-  uint64_t cost_ns_ = 0;  // Not yet added to `budget_`.
+  uint64_t cost_ns_ = 0;
+  uint64_t reported_cost_ns_ = 0;  // The part of `cost_ns_` that `budget_` has.
   uint64_t examined_count_ = 0;
   std::vector<NodeRun> node_runs_;
   std::vector<BucketRun> bucket_runs_;
@@ -467,20 +497,13 @@ void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t
     const auto end = std::ranges::upper_bound(large_ranges, begin->group, {}, &Range::group);
     large_groups.emplace_back(std::exchange(begin, end), end);
   }
-  // A task has all ranges of one large group, or some ranges of small groups.
-  const size_t task_size = ChooseRangeSize(ranges.size(), kRangesPerTask);
-  const size_t task_count = large_groups.size() + (ranges.size() + task_size - 1) / task_size;
-  const size_t work = ranges.size() + large_ranges.size() * (kRangesPerTask / kMixedPartsPerTask);
-  const size_t thread_count =
-      std::min(IndexRanges(work, kRangesPerTask).size(), GetComputeThreadCount());
-  RunInParallel(task_count, thread_count, [&](size_t task) {
-    Worker worker(*this, groups, best_ranks, budget);
-    if (task < large_groups.size()) return worker.SearchLargeGroup(large_groups[task]);
-    const auto rest = ranges.subspan((task - large_groups.size()) * task_size);
-    for (Range range : rest.first(std::min(task_size, rest.size()))) {
-      if (!is_large(range) && clip_range(range)) worker.SearchRange(range.first, range.last, range);
-    }
-    worker.FinishRuns();
+  Worker first_worker(*this, groups, best_ranks, budget);
+  first_worker.RunWorkers(large_groups.size(), [&](Worker& worker, size_t index) {
+    worker.SearchLargeGroup(large_groups[index]);
+  });
+  first_worker.RunWorkers(ranges.size(), [&](Worker& worker, size_t index) {
+    Range range = ranges[index];
+    if (!is_large(range) && clip_range(range)) worker.SearchRange(range.first, range.last, range);
   });
 }
 
