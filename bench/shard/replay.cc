@@ -20,6 +20,19 @@ double GetAllocatedBytes() {
   return heap.uordblks + heap.hblkhd + GetMappedArrayBytes();
 }
 
+// Dead links and relabellings change the searches as a trace proceeds.
+void PrintMeansOverTime(std::string_view name, std::span<const double> values) {
+  constexpr size_t kPartCount = 10;
+  if (values.size() < kPartCount) return;
+  fmt::print("  {} by tenth of the trace:", name);
+  for (size_t part = 0; part < kPartCount; ++part) {
+    const auto begin = values.begin() + part * values.size() / kPartCount;
+    const auto end = values.begin() + (part + 1) * values.size() / kPartCount;
+    fmt::print(" {:.1f}", std::reduce(begin, end) / (end - begin));
+  }
+  fmt::print("\n");
+}
+
 // Builds the base in one pass, as a replica does that loads a checkpoint.
 std::unique_ptr<LinkStore> LoadStore(std::span<const LabelledUpdates> blocks) {
   std::vector<LinkBlock> link_blocks;
@@ -89,6 +102,8 @@ class NodeReplay {
     PrintDistribution("search ms", search_ms_);
     PrintDistribution("apply ms", apply_ms_);
     PrintDistribution("examined %", examined_percent_);
+    PrintMeansOverTime("search ms", search_ms_);
+    PrintMeansOverTime("examined %", examined_percent_);
     PrintDistribution("tiers", tier_counts_);
     PrintDistribution("job run ms", run_ms_);
     PrintDistribution("job finish ms", finish_ms_);

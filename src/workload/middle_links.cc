@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <numeric>
 
 #include "graph/check.h"
@@ -13,12 +14,12 @@ namespace {
 
 constexpr uint64_t kLinksPerTask = 1 << 16;
 
-// Returns the sites on the smaller side of each link of `tree`.
+// Calls `visit(rank, site_count)` for each link of `tree`, from the leaves up, with the sites of
+// the subtree below it. `visit` returns how many of them count toward the subtrees above.
 //
 // Removes leaves one by one. A site stores the XOR of its remaining neighbours and links, which
 // for a leaf are its only neighbour and link, so no adjacency list is needed.
-std::vector<uint32_t> CountSmallerSides(const SyntheticGraph& graph,
-                                        const std::vector<uint32_t>& tree) {
+void VisitSubtrees(const SyntheticGraph& graph, const std::vector<uint32_t>& tree, auto visit) {
   struct Site {
     uint32_t degree = 0;
     uint32_t neighbour_xor = 0;
@@ -38,18 +39,35 @@ std::vector<uint32_t> CountSmallerSides(const SyntheticGraph& graph,
     sites[link.site_b].ToggleLink(link.site_a, rank, 1);
   }
 
-  std::vector<uint32_t> smaller_sides(tree.size());
   for (uint32_t start = 0; start < sites.size(); ++start) {
     for (uint32_t index = start; sites[index].degree == 1; index = sites[index].neighbour_xor) {
       Site& leaf = sites[index];
-      smaller_sides[leaf.rank_xor] =
-          std::min<uint32_t>(leaf.subtree_size, sites.size() - leaf.subtree_size);
       leaf.degree = 0;
       sites[leaf.neighbour_xor].ToggleLink(index, leaf.rank_xor, -1);
-      sites[leaf.neighbour_xor].subtree_size += leaf.subtree_size;
+      sites[leaf.neighbour_xor].subtree_size += visit(leaf.rank_xor, leaf.subtree_size);
     }
   }
+}
+
+// Returns the sites on the smaller side of each link of `tree`.
+std::vector<uint32_t> CountSmallerSides(const SyntheticGraph& graph,
+                                        const std::vector<uint32_t>& tree) {
+  std::vector<uint32_t> smaller_sides(tree.size());
+  VisitSubtrees(graph, tree, [&](uint32_t rank, uint32_t site_count) {
+    smaller_sides[rank] = std::min<uint32_t>(site_count, graph.site_count() - site_count);
+    return site_count;
+  });
   return smaller_sides;
+}
+
+UnionFind FindFragments(const SyntheticGraph& graph, const std::vector<uint32_t>& tree,
+                        const std::vector<uint32_t>& cuts) {
+  UnionFind fragments(graph.site_count());
+  for (const uint32_t link_index : SelectOtherTreeLinks(graph, tree, cuts)) {
+    const IndexedLink link = graph.GetIndexedLink(link_index);
+    fragments.Unite(link.site_a, link.site_b);
+  }
+  return fragments;
 }
 
 // Bit i of a site's element says on which side of cuts[i] the site is.
@@ -60,10 +78,7 @@ std::vector<uint32_t> ComputeSideMasks(const SyntheticGraph& graph,
     const IndexedLink link = graph.GetIndexedLink(link_index);
     sets.Unite(link.site_a, link.site_b);
   };
-  UnionFind fragments(graph.site_count());
-  for (const uint32_t link_index : tree) {
-    if (std::ranges::count(cuts, link_index) == 0) unite_sites(fragments, link_index);
-  }
+  UnionFind fragments = FindFragments(graph, tree, cuts);
   std::vector<uint32_t> masks(graph.site_count());
   for (size_t cut = 0; cut < cuts.size(); ++cut) {
     UnionFind sides = fragments;
@@ -105,6 +120,69 @@ std::vector<uint32_t> FindMostBalancedLinks(const SyntheticGraph& graph,
   const auto get_key = [&](uint32_t rank) { return std::pair(smaller_sides[rank], rank); };
   std::ranges::partial_sort_copy(ranks, links, std::greater(), get_key, get_key);
   for (uint32_t& link : links) link = tree[link];
+  return links;
+}
+
+std::vector<uint32_t> PartitionTree(const SyntheticGraph& graph, const std::vector<uint32_t>& tree,
+                                    uint32_t min_site_count) {
+  std::vector<uint32_t> cuts;
+  VisitSubtrees(graph, tree, [&](uint32_t rank, uint32_t site_count) {
+    if (site_count < min_site_count) return site_count;
+    cuts.push_back(tree[rank]);
+    return 0U;
+  });
+  std::ranges::sort(cuts, {}, [](uint32_t link_index) { return MixBits(link_index); });
+  return cuts;
+}
+
+std::vector<uint32_t> SelectOtherTreeLinks(const SyntheticGraph& graph,
+                                           const std::vector<uint32_t>& tree,
+                                           const std::vector<uint32_t>& cuts) {
+  std::vector<bool> is_cut(graph.link_count());
+  for (const uint32_t link_index : cuts) is_cut[link_index] = true;
+  std::vector<uint32_t> links = tree;
+  std::erase_if(links, [&](uint32_t link_index) { return is_cut[link_index]; });
+  return links;
+}
+
+std::vector<uint32_t> FindLightestCrossingLinks(const SyntheticGraph& graph,
+                                                const std::vector<uint32_t>& tree,
+                                                const std::vector<uint32_t>& cuts, size_t count,
+                                                size_t thread_count) {
+  UnionFind fragments = FindFragments(graph, tree, cuts);
+  std::vector<uint32_t> roots(graph.site_count());
+  for (uint32_t site = 0; site < roots.size(); ++site) roots[site] = fragments.FindRoot(site);
+
+  using CostAndIndex = std::pair<int64_t, uint32_t>;
+  std::vector<CostAndIndex> lightest;
+  std::atomic<int64_t> max_cost_units = INT64_MAX;
+  const auto remove_heavier_links = [&] {
+    if (lightest.size() <= count) return;
+    std::ranges::nth_element(lightest, lightest.begin() + count);
+    max_cost_units = lightest[count].first;
+    lightest.resize(count);
+  };
+  std::vector<bool> is_cut(graph.link_count());
+  for (const uint32_t link_index : cuts) is_cut[link_index] = true;
+  std::mutex mutex;
+  RunInParallel(graph.link_count() / kLinksPerTask + 1, thread_count, [&](size_t task_index) {
+    std::vector<CostAndIndex> found;
+    const uint64_t end = std::min(graph.link_count(), (task_index + 1) * kLinksPerTask);
+    for (uint32_t index = task_index * kLinksPerTask; index < end; ++index) {
+      const IndexedLink link = graph.GetIndexedLink(index);
+      if (link.cost_units <= max_cost_units && roots[link.site_a] != roots[link.site_b] &&
+          !is_cut[index]) {
+        found.emplace_back(link.cost_units, index);
+      }
+    }
+    const std::scoped_lock lock(mutex);
+    lightest.insert(lightest.end(), found.begin(), found.end());
+    if (lightest.size() > 2 * count) remove_heavier_links();
+  });
+  remove_heavier_links();
+  std::ranges::sort(lightest);
+  std::vector<uint32_t> links(lightest.size());
+  std::ranges::transform(lightest, links.begin(), &CostAndIndex::second);
   return links;
 }
 

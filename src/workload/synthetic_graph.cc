@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kMaxRandomCostUnits = 100'000'000;
 constexpr int64_t kUnitsPerCost = 10'000;
 constexpr uint64_t kBridgesPerPair = 4;
+constexpr uint64_t kSitesPerTown = 80;
 constexpr uint64_t kMaxHubDegree = 2'000'000;
 
 // Cycle walking restricts the bijection MixBits to the ids outside the reserved range.
@@ -37,23 +38,25 @@ class RandomGraph : public SyntheticGraph {
 
 class ClusteredGraph : public SyntheticGraph {
  public:
-  ClusteredGraph(uint64_t site_count, uint64_t seed) : SyntheticGraph(site_count, 0, seed) {}
+  ClusteredGraph(uint64_t site_count, uint64_t cluster_count, uint64_t seed)
+      : SyntheticGraph(site_count, 0, seed), cluster_count_(cluster_count) {}
 
   IndexedLink DrawLink(uint64_t link_index, Random& random) const override {
-    const uint64_t cluster = link_index % kClusterCount;
+    const uint64_t cluster = link_index % cluster_count_;
     const bool is_bridge =
-        link_index < kClusterCount * kBridgesPerPair && cluster + 1 < kClusterCount;
+        link_index < cluster_count_ * kBridgesPerPair && cluster + 1 < cluster_count_;
     return {DrawSite(cluster, random), DrawSite(cluster + (is_bridge ? 1 : 0), random),
             DrawUniformCost(random) + (is_bridge ? 2 * kMaxRandomCostUnits : 0)};
   }
 
  private:
-  static constexpr uint64_t kClusterCount = 16;
-
   uint64_t DrawSite(uint64_t cluster, Random& random) const {
-    const uint64_t first_site = cluster * site_count() / kClusterCount;
-    return first_site + random.DrawBelow((cluster + 1) * site_count() / kClusterCount - first_site);
+    const uint64_t first_site = cluster * site_count() / cluster_count_;
+    return first_site +
+           random.DrawBelow((cluster + 1) * site_count() / cluster_count_ - first_site);
   }
+
+  const uint64_t cluster_count_;
 };
 
 class TiedGraph : public SyntheticGraph {
@@ -118,7 +121,10 @@ std::unique_ptr<SyntheticGraph> SyntheticGraph::Create(Topology topology, uint64
         fmt::format("site_count={} is outside [{}, {}]", site_count, kMinSiteCount, kMaxSiteCount));
   }
   if (topology == Topology::kMetro) return std::make_unique<MetroGraph>(site_count, seed);
-  if (topology == Topology::kClusters) return std::make_unique<ClusteredGraph>(site_count, seed);
+  if (topology == Topology::kClusters || topology == Topology::kTowns) {
+    const uint64_t cluster_count = topology == Topology::kTowns ? site_count / kSitesPerTown : 16;
+    return std::make_unique<ClusteredGraph>(site_count, cluster_count, seed);
+  }
   if (topology == Topology::kTies) return std::make_unique<TiedGraph>(site_count, seed);
   if (topology == Topology::kTwoRegions || topology == Topology::kSixtyFourRegions) {
     const uint64_t region_count = topology == Topology::kTwoRegions ? 2 : 64;

@@ -20,6 +20,7 @@ enum class Topology : uint8_t {
   // A chain of regions with disjoint cost ranges, each spanned by a path of light links.
   kTwoRegions,
   kSixtyFourRegions,
+  kTowns,  // kClusters with 80 sites in each cluster.
 };
 
 inline constexpr uint64_t kMinSiteCount = 1'000;

@@ -40,23 +40,21 @@ class TreeHitStream : public PartitionStream {
 
 // Every second update deletes or raises one of `central_links`, or restores the one that was
 // modified first. Few are modified at a time, since each such cut moves the middle of the tree. The
-// other updates are those of a TreeHitStream on the rest of the tree.
+// other updates are those of `other_stream`, which must touch other links.
 class CentralCutStream : public PartitionStream {
  public:
-  // `central_links` is a subset of the initial tree, with the most balanced link first.
+  // `central_links` is a subset of the initial tree, and its first links are drawn most often.
   CentralCutStream(const Workload& workload, const std::vector<uint32_t>& central_links,
-                   Partition stream_partition)
+                   Partition stream_partition, std::unique_ptr<UpdateStream> other_stream)
       : PartitionStream(workload, stream_partition),
         central_links_(SelectOwnedLinks(central_links)),
         is_modified_(central_links_.size()),
         max_modified_count_(std::min<uint64_t>(1 + stream_partition.GetShare(kMaxModifiedCount),
                                                (central_links_.size() + 7) / 8)),
-        other_stream_(workload, SelectOtherLinks(workload, central_links), /*delete_share=*/0.5,
-                      {stream_partition.index, stream_partition.count,
-                       MixBits(stream_partition.stream_seed + 1)}) {}
+        other_stream_(std::move(other_stream)) {}
 
   Update DrawUpdate() override {
-    if (update_count_++ % 2 == 1 || central_links_.empty()) return other_stream_.DrawUpdate();
+    if (update_count_++ % 2 == 1 || central_links_.empty()) return other_stream_->DrawUpdate();
     if (modified_ranks_.size() == max_modified_count_) {
       const size_t rank = modified_ranks_.front();
       modified_ranks_.pop_front();
@@ -78,20 +76,34 @@ class CentralCutStream : public PartitionStream {
   // Over all partitions. At 50,000 updates/s a link is restored after 0.3 s, so in a later epoch.
   static constexpr uint64_t kMaxModifiedCount = 4'000;
 
-  static std::vector<uint32_t> SelectOtherLinks(const Workload& workload,
-                                                const std::vector<uint32_t>& central_links) {
-    std::vector<bool> is_central(workload.graph().link_count());
-    for (const uint32_t link_index : central_links) is_central[link_index] = true;
-    std::vector<uint32_t> link_indexes = workload.initial_tree();
-    std::erase_if(link_indexes, [&](uint32_t link_index) { return is_central[link_index]; });
-    return link_indexes;
-  }
-
   const std::vector<uint32_t> central_links_;
   std::vector<bool> is_modified_;  // By index in `central_links_`.
   const uint64_t max_modified_count_;
   std::deque<size_t> modified_ranks_;
-  TreeHitStream other_stream_;
+  const std::unique_ptr<UpdateStream> other_stream_;
+  uint64_t update_count_ = 0;
+};
+
+// Deletes or raises each of `links` in turn, then restores them in reverse order, and repeats.
+class WithdrawalStream : public PartitionStream {
+ public:
+  WithdrawalStream(const Workload& workload, const std::vector<uint32_t>& links,
+                   Partition stream_partition)
+      : PartitionStream(workload, stream_partition), links_(SelectOwnedLinks(links)) {
+    if (links_.empty()) {
+      throw InputError(fmt::format("stream {} of {} owns none of the {} links to withdraw",
+                                   stream_partition.index, stream_partition.count, links.size()));
+    }
+  }
+
+  Update DrawUpdate() override {
+    const uint64_t index = update_count_++ % (2 * links_.size());
+    if (index >= links_.size()) return MakeRestore(links_[2 * links_.size() - 1 - index]);
+    return random().DrawBool(0.5) ? MakeDelete(links_[index]) : DrawReprice(links_[index], 10, 30);
+  }
+
+ private:
+  const std::vector<uint32_t> links_;
   uint64_t update_count_ = 0;
 };
 

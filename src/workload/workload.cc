@@ -16,7 +16,9 @@ namespace {
 constexpr uint64_t kQuerySeedOffset = 0x3000'0000'0000;
 constexpr uint64_t kMaxBurstSize = 400'000;
 constexpr uint64_t kSitesPerCentralLink = 50;
-constexpr uint64_t kMinCentralLinkCount = 200;
+constexpr uint64_t kLinksPerWithdrawnLink = 25;
+constexpr uint64_t kSitesPerRegion = 500;  // For kTrunkCuts and kBoundaryCuts.
+constexpr uint64_t kMinCutCount = 200;
 
 std::vector<uint32_t> GetInitialTree(const SyntheticGraph& graph, const WorkloadOptions& options) {
   if (options.cache_directory.empty()) return ComputeInitialTree(graph, options.thread_count);
@@ -56,6 +58,8 @@ const std::map<std::string, WorkloadKind>& GetWorkloadNames() {
       {"tree-hits", WorkloadKind::kTreeHits},
       {"middle-cuts", WorkloadKind::kMiddleCuts},
       {"central-cuts", WorkloadKind::kCentralCuts},
+      {"boundary-cuts", WorkloadKind::kBoundaryCuts},
+      {"trunk-cuts", WorkloadKind::kTrunkCuts},
       {"hubs", WorkloadKind::kHubs},
       {"burst", WorkloadKind::kBurst},
       {"price-regions", WorkloadKind::kPriceRegions},
@@ -73,6 +77,7 @@ const std::map<std::string, Topology>& GetTopologyNames() {
       {"metro", Topology::kMetro},
       {"random", Topology::kRandom},
       {"clusters", Topology::kClusters},
+      {"towns", Topology::kTowns},
       {"hubs", Topology::kHubs},
       {"ties", Topology::kTies},
       {"regions-2", Topology::kTwoRegions},
@@ -107,10 +112,21 @@ Workload::Workload(const WorkloadOptions& options)
   if (kind_ == WorkloadKind::kSingleCuts) {
     middle_links_ = FindMostBalancedLinks(*graph_, initial_tree_, kMaxCountedCuts);
   }
+  const uint64_t cut_count =
+      std::max(kMinCutCount,
+               graph_->site_count() /
+                   (kind_ == WorkloadKind::kCentralCuts ? kSitesPerCentralLink : kSitesPerRegion));
   if (kind_ == WorkloadKind::kCentralCuts) {
-    middle_links_ = FindMostBalancedLinks(
-        *graph_, initial_tree_,
-        std::max(kMinCentralLinkCount, graph_->site_count() / kSitesPerCentralLink));
+    middle_links_ = FindMostBalancedLinks(*graph_, initial_tree_, cut_count);
+  }
+  if (kind_ == WorkloadKind::kTrunkCuts) {
+    middle_links_.assign(initial_tree_.rbegin(), initial_tree_.rbegin() + cut_count);
+  }
+  if (kind_ == WorkloadKind::kBoundaryCuts) {
+    middle_links_ = PartitionTree(*graph_, initial_tree_, graph_->site_count() / cut_count);
+    crossing_links_ = FindLightestCrossingLinks(*graph_, initial_tree_, middle_links_,
+                                                graph_->link_count() / kLinksPerWithdrawnLink,
+                                                options.thread_count);
   }
   if (kind_ == WorkloadKind::kTreeRaises) {
     raise_rounds_ = std::make_unique<RaiseRounds>(*graph_, initial_tree_, options.thread_count);
@@ -143,8 +159,20 @@ std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) 
   if (kind_ == WorkloadKind::kMiddleCuts) {
     return std::make_unique<MiddleCutStream>(*this, middle_links_, partition);
   }
-  if (kind_ == WorkloadKind::kCentralCuts) {
-    return std::make_unique<CentralCutStream>(*this, middle_links_, partition);
+  // The second stream draws other random numbers than the first.
+  const Partition other_partition{partition.index, partition.count,
+                                  MixBits(partition.stream_seed + 1)};
+  if (kind_ == WorkloadKind::kCentralCuts || kind_ == WorkloadKind::kTrunkCuts) {
+    return std::make_unique<CentralCutStream>(
+        *this, middle_links_, partition,
+        std::make_unique<TreeHitStream>(*this,
+                                        SelectOtherTreeLinks(*graph_, initial_tree_, middle_links_),
+                                        /*delete_share=*/0.5, other_partition));
+  }
+  if (kind_ == WorkloadKind::kBoundaryCuts) {
+    return std::make_unique<CentralCutStream>(
+        *this, middle_links_, partition,
+        std::make_unique<WithdrawalStream>(*this, crossing_links_, other_partition));
   }
   return std::make_unique<MixedStream>(*this, /*hub_share=*/kind_ == WorkloadKind::kHubs ? 0.5 : 0,
                                        partition);

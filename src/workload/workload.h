@@ -36,7 +36,9 @@ enum class WorkloadKind : uint8_t {
   kTreeBurst,
   kTreeRaises,
   kRegionReprice,
-  kCentralCuts
+  kCentralCuts,
+  kBoundaryCuts,
+  kTrunkCuts
 };
 
 const std::map<std::string, WorkloadKind>& GetWorkloadNames();
@@ -116,7 +118,8 @@ class Workload {
   WorkloadKind kind_;
   std::unique_ptr<SyntheticGraph> graph_;
   std::vector<uint32_t> initial_tree_;
-  std::vector<uint32_t> middle_links_;         // For kMiddleCuts, kSingleCuts and kCentralCuts.
+  std::vector<uint32_t> middle_links_;         // The tree links that a workload of cuts prefers.
+  std::vector<uint32_t> crossing_links_;       // Only for kBoundaryCuts.
   std::unique_ptr<RaiseRounds> raise_rounds_;  // Only for kTreeRaises.
 };
 

@@ -33,6 +33,7 @@ def test_script_prints_the_lag_last(tmp_path, workload, burst_update_count):
         "tree-raises",
         "middle-cuts",
         "central-cuts",
+        "boundary-cuts",
         "hubs",
         "single-cuts",
         "price-regions",

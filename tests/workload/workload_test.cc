@@ -10,6 +10,7 @@
 
 #include "graph/check.h"
 #include "graph/union_find.h"
+#include "workload/middle_links.h"
 
 namespace spantree::workload {
 namespace {
@@ -94,7 +95,7 @@ class TopologyTest : public testing::TestWithParam<Topology> {
 INSTANTIATE_TEST_SUITE_P(All, TopologyTest,
                          testing::Values(Topology::kMetro, Topology::kRandom, Topology::kClusters,
                                          Topology::kHubs, Topology::kTies, Topology::kTwoRegions,
-                                         Topology::kSixtyFourRegions));
+                                         Topology::kSixtyFourRegions, Topology::kTowns));
 
 TEST_P(TopologyTest, RowsAreDistinctAndInitialTreeIsMinimum) {
   const Workload workload = CreateWorkload(WorkloadKind::kMetro);
@@ -231,6 +232,64 @@ TEST_P(TopologyTest, CentralCutsOfConcurrentStreamsHitTheTreeAndSeparateMoreSite
   // The tree of two regions is two paths, on which a random link is already central.
   if (GetParam() == Topology::kTwoRegions) return;
   EXPECT_GT(central_site_count, count_separated_sites(WorkloadKind::kTreeHits));
+}
+
+TEST_P(TopologyTest, TrunkCutsHitTheMostExpensiveTreeLinks) {
+  const Workload workload = CreateWorkload(WorkloadKind::kTrunkCuts);
+  const std::vector<uint32_t>& tree = workload.initial_tree();
+  const GraphModel initial_model(workload.graph());
+  const Cost min_cost = workload.graph().GetLink(tree[tree.size() - 200]).cost;
+  GraphModel model(workload.graph());
+  const auto stream = workload.CreateUpdateStream();
+  for (int index = 0; index < 4'000; ++index) {
+    const Update update = stream->DrawUpdate();
+    ASSERT_TRUE(index % 2 == 1 || initial_model.GetLink(update.link.id).cost >= min_cost);
+    if (index % 201 == 0 && update.operation != Operation::kPut) {
+      ASSERT_TRUE(model.ComputeTree().contains(update.link.id)) << index;
+    }
+    model.Apply(update);
+  }
+}
+
+TEST_P(TopologyTest, BoundaryCutsSeparateRegionsWhoseLightestCrossingLinksAreWithdrawn) {
+  const Workload workload = CreateWorkload(WorkloadKind::kBoundaryCuts);
+  const GraphModel initial_model(workload.graph());
+  const std::set<LinkId> initial_tree = initial_model.ComputeTree();
+  GraphModel model(workload.graph());
+  const auto stream = workload.CreateUpdateStream();
+  std::vector<Link> withdrawn_links;
+  while (withdrawn_links.size() < workload.graph().link_count() / 25) {
+    const Update cut = stream->DrawUpdate();
+    if (withdrawn_links.size() % 41 == 0 && cut.operation != Operation::kPut) {
+      ASSERT_TRUE(model.ComputeTree().contains(cut.link.id));
+    }
+    model.Apply(cut);
+    const Update withdrawal = stream->DrawUpdate();
+    ASSERT_NE(withdrawal.operation, Operation::kPut);
+    ASSERT_FALSE(initial_tree.contains(withdrawal.link.id));
+    withdrawn_links.push_back(model.GetLink(withdrawal.link.id));
+    model.Apply(withdrawal);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(withdrawn_links, {}, &Link::cost));
+  for (; !withdrawn_links.empty(); withdrawn_links.pop_back()) {
+    stream->DrawUpdate();
+    ASSERT_EQ(stream->DrawUpdate(), Update::MakePut(withdrawn_links.back()));
+  }
+}
+
+TEST_P(TopologyTest, EachLinkOfATreePartitionSeparatesARegion) {
+  const Workload workload = CreateWorkload(WorkloadKind::kMetro);
+  const GraphModel model(workload.graph());
+  const std::vector<uint32_t> cuts =
+      PartitionTree(workload.graph(), workload.initial_tree(), /*min_site_count=*/20);
+  EXPECT_LE(cuts.size(), 50);
+  // One side of a link can be the root's fragment alone.
+  EXPECT_GE(std::ranges::count_if(cuts,
+                                  [&](uint32_t link_index) {
+                                    return model.CountSmallerSide(
+                                               workload.graph().GetLinkId(link_index)) >= 20;
+                                  }),
+            std::max<int>(cuts.size() - 1, 2));
 }
 
 TEST_P(TopologyTest, SingleCutsHaveTheReportedCrossingLinks) {
