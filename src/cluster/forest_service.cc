@@ -170,11 +170,11 @@ void ForestService::RebuildFromShards() {
 }
 
 void ForestService::PublishReplica() {
-  const ForestReplica& replica = components_->replica;
+  ForestReplica& replica = components_->replica;
   const bool is_awaited = published_view_.SetReplica(
       {replica.view(), replica.history().committed_epochs(), components_->published_bounds,
        replica.IsCurrent() ? runtime().GetTime() + kCurrentReplicaTimeout : TimePoint::min(),
-       replica.CanAnswerReads()});
+       replica.CanAnswerReads(), IsSlow(node()) && replica.pipeline().GetQueueLength() > 1});
   if (!is_awaited) return;
   wire::Message message;
   message.mutable_cluster()->mutable_view_published();

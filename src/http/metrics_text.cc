@@ -27,6 +27,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"gateway", "reserved_disk_bytes", "Free space below which a log member's disk is full."},
     {"gateway", "snapshot_bytes", "Memory that the snapshots of the tree can retain."},
     {"gateway", "relayed_peers", "Nodes that this node reaches only through another."},
+    {"gateway", "is_slow", "1 while jobs and reads avoid this node, because it is slow."},
     {"gateway", "recent_peers", "Nodes with which this node exchanged data in the last 30 s."},
     {"log", "term", "Raft term; it increases with each election."},
     {"log", "commit_index", "Index of the last entry that is known to be committed."},

@@ -1,5 +1,5 @@
 // Applies the failure monitor to the log members: it tells Raft whether a silent one is merely
-// busy, and moves the leadership away from a member that is starved of CPU time, or reaches a
+// busy, and moves the leadership away from a member that is slow, or reaches a
 // majority only through relays.
 #pragma once
 
@@ -40,20 +40,23 @@ class MemberWatcher {
       for (const NodeId voter : voters) raft.TransferLeadership(voter);
       has_led_without_relays_ = !raft.IsTransferringLeadership();
     }
-    if (!raft.IsLeader()) return;
+    slow_tick_count_ =
+        raft.IsLeader() && monitor_.IsSlow(*raft.leader()) ? slow_tick_count_ + 1 : 0;
+    if (slow_tick_count_ <= kMaxSlowTickCount) return;
     for (const NodeId voter : voters) {
-      if (FailureMonitor::IsStarved(monitor_.timeouts(), monitor_.GetTimerLateness(*raft.leader()),
-                                    monitor_.GetTimerLateness(voter))) {
-        raft.TransferLeadership(voter);
-      }
+      if (!monitor_.IsSlow(voter)) raft.TransferLeadership(voter);
     }
   }
 
  private:
+  // By then the successor has had a report reply, so its controller continues with the slow nodes.
+  static constexpr int kMaxSlowTickCount = 10;
+
   FailureMonitor& monitor_;
   std::map<NodeId, NodeWatch> watches_;
   // A leader that was elected through relays stays, so the leadership cannot cycle.
   bool has_led_without_relays_ = false;
+  int slow_tick_count_ = 0;
 };
 
 }  // namespace spantree

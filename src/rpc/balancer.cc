@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 namespace spantree {
 
@@ -53,13 +52,9 @@ bool Balancer::AwaitsTransfer(const OpenCall& call) const {
 
 NodeId Balancer::ChooseNode(const std::vector<NodeId>& nodes) {
   std::erase_if(penalty_end_times_, [&](const auto& entry) { return entry.second <= GetTime(); });
-  const Duration min_lateness = std::ranges::min(
-      nodes | std::views::transform(std::bind_front(&FailureMonitor::GetTimerLateness, &monitor_)));
   return std::ranges::min(nodes, {}, [&](NodeId node) {
-    const bool is_starved = node != rpc_.runtime().GetAddress().node &&
-                            FailureMonitor::IsStarved(
-                                monitor_.timeouts(), monitor_.GetTimerLateness(node), min_lateness);
-    return std::tuple(monitor_.IsSuspected(node), penalty_end_times_.contains(node), is_starved);
+    return std::tuple(monitor_.IsSuspected(node), penalty_end_times_.contains(node),
+                      monitor_.IsSlow(node));
   });
 }
 

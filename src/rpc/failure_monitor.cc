@@ -1,7 +1,6 @@
 #include "rpc/failure_monitor.h"
 
 #include <algorithm>
-#include <set>
 
 #include "io/logging.h"
 
@@ -14,7 +13,7 @@ constexpr int64_t kRetentionTimeoutCount = 40;
 constexpr size_t kMaxRelayProbesPerTick = 4;
 // The timer lateness is a moving average over this many ticks. Each counts with at most the failure
 // timeout, so a single pause has little effect.
-constexpr double kLatenessTickCount = 256;
+constexpr double kLatenessTickCount = 64;
 
 void EncodeAddress(Address address, wire::Route::Address& encoded) {
   encoded.set_node(address.node);
@@ -87,7 +86,7 @@ class FailureMonitor::MonitorService : public Service {
     const Duration lateness = now - std::exchange(due_time_, now + timeouts.GetTickInterval());
     timer_lateness_ +=
         (std::clamp(lateness, {}, timeouts.failure_timeout) - timer_lateness_) / kLatenessTickCount;
-    monitor_.timer_lateness_ms_ = static_cast<uint32_t>(timer_lateness_.count());
+    monitor_.timer_lateness_ = duration_cast<Duration>(timer_lateness_);
   }
 
   void HandleTick() {
@@ -201,10 +200,14 @@ Duration FailureMonitor::GetSilence(NodeId node) const {
   return GetPeer(node).silent_ticks * timeouts_.GetTickInterval();
 }
 
-Duration FailureMonitor::GetTimerLateness(NodeId node) const {
+bool FailureMonitor::IsSlow(NodeId node) const {
   const std::lock_guard lock(mutex_);
-  return std::chrono::milliseconds(node == self_ ? timer_lateness_ms_.load()
-                                                 : GetPeer(node).timer_lateness_ms);
+  return slow_nodes_.contains(node);
+}
+
+void FailureMonitor::SetSlowNodes(std::set<NodeId> nodes) {
+  const std::lock_guard lock(mutex_);
+  slow_nodes_ = std::move(nodes);
 }
 
 bool FailureMonitor::LacksCurrentForest(NodeId node) const {
@@ -231,7 +234,6 @@ size_t FailureMonitor::CountRelayedPeers() const {
 void FailureMonitor::SetSenderState(wire::Message& message) const {
   message.set_boot_id(boot_id_);
   message.set_has_current_forest(has_current_forest_);
-  message.set_timer_lateness_ms(timer_lateness_ms_);
   message.set_is_exiting(is_exiting_);
 }
 
@@ -294,9 +296,7 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
   // A message to an alias has no state of its sender.
   if (message.boot_id() != 0) {
     peer.stale_forest_tick = message.has_current_forest() ? kNever : tick_;
-    peer.timer_lateness_ms = message.timer_lateness_ms();
   }
-  message.clear_timer_lateness_ms();
   message.clear_route();
   message.clear_boot_id();
   return sender;

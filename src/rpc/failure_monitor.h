@@ -17,6 +17,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "io/lifetime.h"
 #include "rpc/timeouts.h"
@@ -54,13 +55,13 @@ class FailureMonitor {
   // As of the last message from `node`; false without a recent one.
   bool LacksCurrentForest(NodeId node) const;
 
-  // By how much the node's last few hundred ticks were late on average, as of its last message.
-  // That is about how long any message waits there for a CPU.
-  Duration GetTimerLateness(NodeId node) const;
-  // True if a role should move from a node with `lateness` to one with `other_lateness`.
-  static bool IsStarved(const Timeouts& timeouts, Duration lateness, Duration other_lateness) {
-    return 2 * lateness > timeouts.GetTickInterval() && lateness > 4 * other_lateness;
-  }
+  // By how much this node's recent ticks were late on average. That is about how long any message
+  // waits here for a CPU.
+  Duration GetTimerLateness() const { return timer_lateness_; }
+  // Whether the controller has last found `node`, which may be this one, to be far slower than its
+  // peers (cluster/control/slow_node_table.h). Jobs and requests prefer the other nodes.
+  bool IsSlow(NodeId node) const;
+  void SetSlowNodes(std::set<NodeId> nodes);
 
   // Creates the service of ServiceKind::kMonitor.
   std::unique_ptr<Service> CreateService(Runtime& runtime);
@@ -84,7 +85,6 @@ class FailureMonitor {
     uint64_t failure_count = 0;                // Includes restarts.
     uint32_t boot_id = 0;                      // Of the last message.
     std::array<uint32_t, 8> known_boot_ids{};  // The most recently learned one is first.
-    uint32_t timer_lateness_ms = 0;
     int64_t use_tick = 0;
     int64_t reply_tick = kNever;
     int64_t direct_message_tick = kNever;
@@ -109,11 +109,12 @@ class FailureMonitor {
   const int64_t failure_ticks_;
   std::atomic<bool> is_exiting_ = false;
   std::atomic<bool> has_current_forest_ = false;
-  std::atomic<uint32_t> timer_lateness_ms_ = 0;
+  std::atomic<Duration> timer_lateness_{};
   mutable std::mutex mutex_;
   uint32_t boot_id_ = 0;
   int64_t tick_ = 0;
   std::map<NodeId, Peer> peers_;
+  std::set<NodeId> slow_nodes_;
 };
 
 // Keeps a node monitored. Used on one service's thread.

@@ -92,7 +92,7 @@ class ControlTranscript {
   ControlProtocol& protocol() { return *protocol_; }
 
   const ClusterOptions options{.replacement_timeout = std::chrono::seconds(10)};
-  ControlContext context{0, options, [](NodeId) { return Duration(0); }};
+  ControlContext context{0, options, [](NodeId) { return false; }};
   std::set<NodeId> down_nodes;
   // Each changes all forest and shard reports of a node.
   std::map<NodeId, std::function<void(wire::ServiceReport&)>> faults;

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "cluster/epoch/apply_speed.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/map_planner.h"
 
@@ -28,48 +27,40 @@ wire::Placement CreateMap(size_t forest_count) {
 }
 
 void ReassignJobs(wire::Placement& placement, const std::set<NodeId>& lost_nodes,
-                  const std::vector<uint64_t>& durations = std::vector<uint64_t>(8)) {
+                  const std::set<NodeId>& slow_nodes = {}) {
   ReassignFaultyJobs(placement, {}, [&](Address address, Slot) {
     const bool is_lost = lost_nodes.contains(address.node);
-    return ReplicaCondition{.has_replica = !is_lost,
-                            .is_lost = is_lost,
-                            .apply_ns_per_change = durations.at(address.node)};
+    return ReplicaCondition{
+        .has_replica = !is_lost, .is_lost = is_lost, .is_slow = slow_nodes.contains(address.node)};
   });
 }
 
-TEST(JobOrderTest, LostJobMovesToTheFastestReadReplicaAndStaysThere) {
+TEST(JobOrderTest, LostJobMovesToAReadReplicaThatIsNotSlowAndStaysThere) {
   wire::Placement placement = CreateMap(6);
   for (const std::set<NodeId>& lost_nodes : {std::set<NodeId>{1}, {1}, {}}) {
-    ReassignJobs(placement, lost_nodes, {100, 100, 100, 120, 110, 0});
+    ReassignJobs(placement, lost_nodes, /*slow_nodes=*/{3});
     EXPECT_THAT(placement.forest().home_nodes(), ElementsAre(0, 4, 2, 3, 1, 5));
     EXPECT_THAT(placement.forest().nodes(), ElementsAre(0, 4, 2, 3, 1, 5));
   }
 }
 
-TEST(JobOrderTest, JobLeavesOnlyANodeThatIsThreeTimesAsSlowAsTheMedian) {
-  wire::Placement placement = CreateMap(7);
-  const auto reassign_jobs = [&](std::vector<uint64_t> durations) {
-    ReassignFaultyJobs(placement, {}, [&](Address address, Slot) {
-      return ReplicaCondition{.has_replica = true, .apply_ns_per_change = durations[address.node]};
-    });
-    return placement.forest().home_nodes();
-  };
-  EXPECT_THAT(reassign_jobs({1, 300, 100, 100, 100, 1, 1}), ElementsAre(0, 1, 2, 3, 4, 5, 6));
-  EXPECT_THAT(reassign_jobs({0, 900, 0, 0, 0, 0, 0}), ElementsAre(0, 1, 2, 3, 4, 5, 6));
-  EXPECT_THAT(reassign_jobs({100, 301, 100, 400, 100, 100, 100}), ElementsAre(0, 4, 2, 3, 1, 5, 6));
-  EXPECT_THAT(reassign_jobs({100, 1, 100, 100, 250, 100, 100}), ElementsAre(0, 4, 2, 3, 1, 5, 6));
+TEST(JobOrderTest, SlowNodeLosesItsJobWithoutAChangeOfTheMap) {
+  wire::Placement placement = CreateMap(5);
+  ReassignJobs(placement, {}, /*slow_nodes=*/{0});
+  EXPECT_THAT(placement.forest().home_nodes(), ElementsAre(0, 1, 2, 3, 4));
+  const CellLayout layout(placement, {}, 5, /*slow_nodes=*/{0, 3});
+  EXPECT_THAT(layout.takeover_order(), ElementsAre(4, 1, 2, 0, 3));
+  EXPECT_THAT(layout.preferred_forests(), ElementsAre(4, 1, 2, 0, 3));
+  EXPECT_FALSE(layout.HasEpochJob(0));
 }
 
-TEST(ApplySpeedTest, IsUnknownAtFirstAndThenFollowsTheRecentDeltas) {
-  ApplySpeed speed;
-  speed.RecordDelta(1000, std::chrono::seconds(1));
-  EXPECT_EQ(speed.GetNanosecondsPerChange(), 0);
-  for (const int duration_ms : {50, 300}) {
-    for (int index = 0; index < 60; ++index) {
-      speed.RecordDelta(100'000, std::chrono::milliseconds(duration_ms));
-    }
-    EXPECT_EQ(speed.GetNanosecondsPerChange(), 10 * duration_ms);
-  }
+TEST(JobOrderTest, WithoutASpareTheOtherCellsTakeTheJobsOfASlowNode) {
+  const wire::Placement placement = CreateMap(3);
+  const CellLayout layout(placement, {}, 3, /*slow_nodes=*/{0});
+  EXPECT_EQ(layout.cell_count(), 2);
+  EXPECT_THAT(layout.takeover_order(), ElementsAre(1, 2, 0));
+  EXPECT_THAT(layout.preferred_forests(), ElementsAre(1, 2, 0));
+  EXPECT_EQ(CellLayout(placement, {}, 3, /*slow_nodes=*/{0, 1, 2}).cell_count(), 3);
 }
 
 TEST(JobOrderTest, LastReadReplicaGetsNoJob) {

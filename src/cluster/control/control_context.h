@@ -104,7 +104,7 @@ struct ControlContext {
 
   const NodeId node;
   const ClusterOptions& options;
-  const std::function<Duration(NodeId)> get_timer_lateness;  // As in FailureMonitor.
+  const std::function<bool(NodeId)> is_slow;  // As in FailureMonitor.
 
   // As of the start of the current event. The event's actions do not change them.
   TimePoint now;

@@ -45,6 +45,7 @@ bool ControlProtocol::RefreshLeadership() {
   if (reports_.stamp().term() != term) {
     inherited_version_ = context_.bounds.last_version;
     reports_.StartTerm(term);
+    speeds_.StartTerm();
     health_.reset();
     leaving_nodes_.clear();
     available_time_ = context_.now;
@@ -70,6 +71,7 @@ void ControlProtocol::HandleInterval() {
   }
   context_.AddAction(SetBulkVersionLimitAction{ComputeBulkVersionLimit(reports_)});
   link_count_ = reports_.EstimateLinkCount();
+  speeds_.UpdateSlowNodes();
   TruncateLog();
   // A capacity counts slots of one size.
   if (!IsChangingSlotCount(reports_.placement())) reports_.UpdateProvenCapacities();
@@ -90,6 +92,7 @@ void ControlProtocol::HandlePause(Duration duration) {
 wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatch& batch) {
   CheckLeadership();
   for (const wire::ServiceReport& report : batch.reports()) {
+    speeds_.AddReport(report);
     if (!report.has_stored_evidence()) continue;
     reconciler_.witnesses().RecordEvidence(report.node(), report.stored_evidence());
   }
@@ -109,6 +112,7 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
           .value);
   reply.set_site_name_bytes(status.site_name_bytes);
   reply.set_link_count(link_count_);
+  for (const NodeId node : speeds_.slow_nodes()) reply.add_slow_nodes(node);
   reply.set_has_recent_majority(status.majority_time > context_.now - kMaxMajorityAge);
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};

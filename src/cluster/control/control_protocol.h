@@ -13,6 +13,7 @@
 #include "cluster/control/health_prober.h"
 #include "cluster/control/reconciler.h"
 #include "cluster/control/replica_outage_monitor.h"
+#include "cluster/control/slow_node_table.h"
 
 namespace spantree {
 
@@ -78,6 +79,7 @@ class ControlProtocol {
   LogContactTable log_contacts_{context_, outages_};
   Reconciler reconciler_{context_, reports_, log_contacts_};
   ReplicaOutageMonitor outage_monitor_{context_.options.timeouts};
+  SlowNodeTable speeds_{context_};
 
   std::optional<HealthSummary> health_;
   TimePoint health_time_;

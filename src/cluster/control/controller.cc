@@ -24,7 +24,7 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& node_context)
       log_(log),
       node_context_(node_context),
       context_{rpc.runtime().GetAddress().node, node_context.options,
-               std::bind_front(&FailureMonitor::GetTimerLateness, &node_context.failure_monitor)},
+               std::bind_front(&FailureMonitor::IsSlow, &node_context.failure_monitor)},
       protocol_(context_, ParseStoredNotice(node_context)) {
   PerformActions();
   RunPeriodicTasks();

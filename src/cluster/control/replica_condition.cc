@@ -79,8 +79,7 @@ ReplicaCondition GetReplicaCondition(const ControlContext& context, const Report
           .is_lost =
               is_failed || (!reports.IsReachable(state) &&
                             reports.HasTimedOut(state, context.options.timeouts.GetJobTimeout())),
-          .apply_ns_per_change = report != nullptr ? report->apply_ns_per_change() : 0,
-          .timer_lateness = context.get_timer_lateness(address.node),
+          .is_slow = context.is_slow(address.node),
           .proven_capacity = reports.GetProvenCapacity(address),
           .checkpoint_bytes = report != nullptr ? report->checkpoint_bytes() : 0,
           .free_disk_bytes = state.report.free_disk_bytes(),

@@ -234,7 +234,7 @@ void DeltaPipeline::ReplayBatch(size_t delta_count) {
 void DeltaPipeline::RecordApplyTime(uint64_t change_count, Duration duration) {
   apply_duration_ += duration;
   tree_change_count_ += change_count;
-  apply_speed_.RecordDelta(change_count, duration);
+  if (!is_replaying_) apply_time_.AddSample(duration, runtime_.GetTime());
 }
 
 void DeltaPipeline::ResetTour() {
@@ -267,7 +267,7 @@ void DeltaPipeline::StartCompactionIfDue(bool may_be_idle) {
 }
 
 void DeltaPipeline::FillReport(wire::ServiceReport& report) const {
-  report.mutable_replicas(0)->set_apply_ns_per_change(apply_speed_.GetNanosecondsPerChange());
+  apply_time_.FillReport(runtime_.GetTime(), report);
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "tree_changes_total", tree_change_count_);
   AddMetric(metrics, "prepared_deltas_total", prepared_count_);

@@ -5,9 +5,9 @@
 
 #include <map>
 
-#include "cluster/epoch/apply_speed.h"
 #include "cluster/epoch/forest_state.h"
 #include "cluster/epoch/maintained_forest.h"
+#include "cluster/member/step_time.h"
 
 namespace spantree {
 
@@ -82,7 +82,7 @@ class DeltaPipeline {
   uint64_t confirmed_count_ = 0;
   uint64_t discarded_count_ = 0;
   Duration apply_duration_{};
-  ApplySpeed apply_speed_;
+  StepTime apply_time_{wire::StepTime::APPLY};
   Duration commit_wait_duration_{};
   Lifetime pending_lifetime_;
 };

@@ -70,7 +70,9 @@ std::vector<NodeId> ForestRouter::ListForests() const {
   std::vector<NodeId> forests;
   std::ranges::rotate_copy(replicas, replicas.begin() + static_cast<int>(self % replicas.size()),
                            std::back_inserter(forests));
-  std::erase_if(forests, [&](NodeId node) { return service_.layout().HasEpochJob(node); });
+  std::erase_if(forests, [&](NodeId node) {
+    return service_.layout().HasEpochJob(node) || service_.IsSlow(node);
+  });
   if (kMaxNodesPerReadReplica * std::ssize(forests) < service_.placement().nodes_size())
     forests.clear();
   if (FindReplica(service_.placement().forest(), self)) forests.push_back(self);

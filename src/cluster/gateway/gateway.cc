@@ -96,7 +96,11 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   if (const auto generation_id = status_.FindCompetingGeneration(runtime().GetTime())) {
     report.set_competing_generation_id(*generation_id);
   }
+  wire::StepTime& lateness = *report.add_step_times();
+  lateness.set_step(wire::StepTime::TIMER);
+  lateness.set_duration_us(failure_monitor().GetTimerLateness().count());
   auto& metrics = *report.mutable_metrics();
+  AddMetric(metrics, "is_slow", IsSlow(node()) ? 1 : 0);
   const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
   AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
   AddMetric(metrics, "memory_limit_bytes", limit_bytes);

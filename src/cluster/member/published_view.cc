@@ -35,7 +35,7 @@ std::shared_ptr<const ForestView> PublishedView::FindReadyView(std::span<const Q
   const bool needs_index = std::ranges::any_of(
       queries, [](const Query& query) { return std::holds_alternative<PathMaxQuery>(query); });
   const std::scoped_lock lock(mutex_);
-  if (!replica_.view) return nullptr;
+  if (!replica_.view || replica_.is_late) return nullptr;
   const auto& view = needs_index && !replica_.view->IsIndexed() ? indexed_view_ : replica_.view;
   if (!HasLease(view, now) || view->GetVersion() < min_version) return nullptr;
   return replica_.start_bounds->lost_versions.CheckVersion(min_version) ? nullptr : view;

@@ -30,6 +30,8 @@ struct PublishedReplica {
   std::shared_ptr<const LogBounds> start_bounds;
   TimePoint current_until = TimePoint::min();  // See ForestReplica::IsCurrent.
   bool can_answer_reads = false;
+  // This node is slow and lacks several committed epochs, so other replicas have a newer view.
+  bool is_late = false;
 };
 
 struct PublishedSnapshots {
@@ -54,7 +56,8 @@ class PublishedView {
   // Returns null unless a view is set and has a lease at `now`.
   std::shared_ptr<const ForestView> GetView(TimePoint now) const;
   // Returns the snapshot of `point`, or the newest view at its local_version or later that has a
-  // lease and answers `queries` without waiting for a path index. Otherwise null.
+  // lease and answers `queries` without waiting for a path index. Otherwise, or if the replica is
+  // late, null.
   std::shared_ptr<const ForestView> FindReadyView(std::span<const Query> queries, ReadPoint point,
                                                   TimePoint now) const;
   // A snapshot needs no lease. Fails with SNAPSHOT_EXPIRED if this node has none at `version`.

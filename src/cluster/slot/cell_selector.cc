@@ -39,7 +39,7 @@ NodeId CellSelector::GetHomeCell() const {
   const wire::ReplicaSet& replicas = service_.placement().forest();
   const NodeId forest =
       replicas.home_nodes(static_cast<int>(layout.shard_rank() % replicas.home_nodes_size()));
-  return homes_ == Homes::kAllForests && !layout.HasEpochJob(forest) &&
+  return homes_ == Homes::kAllForests && !layout.HasEpochJob(forest) && !service_.IsSlow(forest) &&
                  FindReplica(replicas, forest)
              ? forest
              : layout.preferred_forests().front();

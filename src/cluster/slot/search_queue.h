@@ -18,6 +18,7 @@ class SearchQueue {
 
   // Replaces a search of `slot` that has not started.
   void AddSearch(Slot slot, const wire::AttemptId& attempt, BackgroundJob job);
+  bool IsEmpty() const { return searches_.empty(); }
   // Returns the attempt of the last unfinished search of `slot`, or null.
   const wire::AttemptId* FindAttempt(Slot slot) const;
 

@@ -51,12 +51,21 @@ void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessa
   for (const auto& [slot, replica] : replicas_) replica->StageRun(message.staging_request());
 }
 
+std::optional<size_t> ShardService::FindReplicaIndex(Slot slot) const {
+  return FindReplica(FindSlotReplicas(placement(), slot), node());
+}
+
+std::optional<size_t> ShardService::FindReplicaRank(Slot slot) const {
+  const auto& assigned_nodes = FindSlotReplicas(placement(), slot).nodes();
+  std::vector<NodeId> nodes(assigned_nodes.begin(), assigned_nodes.end());
+  std::ranges::stable_sort(nodes, {}, std::bind_front(&ShardService::IsSlow, this));
+  const auto position = std::ranges::find(nodes, node());
+  return position == nodes.end() ? std::nullopt : std::optional<size_t>(position - nodes.begin());
+}
+
 void ShardService::HandleReportReply(const wire::ReportReply& reply) {
-  const auto find_index = [this](Slot slot) {
-    return FindReplica(FindSlotReplicas(placement(), slot), node());
-  };
   previous_slot_count_ = std::exchange(active_slot_count_, slot_count());
-  std::erase_if(replicas_, [&](const auto& entry) { return !find_index(entry.first); });
+  std::erase_if(replicas_, [&](const auto& entry) { return !FindReplicaIndex(entry.first); });
   slot_order_.clear();
   VisitAssignedSlots(placement(), [&](const wire::ReplicaSet& replicas, Slot slot) {
     if (!FindReplica(replicas, node())) return;
@@ -67,8 +76,10 @@ void ShardService::HandleReportReply(const wire::ReportReply& reply) {
     }
     replicas_[slot]->SetGraphSize(reply.link_count());
   });
+  // A slow node's slot comes first; see JoinsNextSearch.
   std::ranges::stable_sort(slot_order_, {}, [&](Slot slot) {
-    return std::pair(!IsActiveSlot(placement(), slot), find_index(slot));
+    return std::tuple(!IsActiveSlot(placement(), slot), FindReplicaRank(slot),
+                      FindReplicaIndex(slot) == 0);
   });
   cells_.ProbeHomeCell();
   load_sources_.ProbeHomeCell();
@@ -83,11 +94,12 @@ void ShardService::PollCell(bool has_missed_broadcast) {
     // A retired slot keeps its primary for one report, by when the other nodes have the new map.
     const bool has_primary =
         IsActiveSlot(placement(), slot) || slot.count() == previous_slot_count_;
-    const std::optional<size_t> index =
-        has_primary ? FindReplica(FindSlotReplicas(placement(), slot), node()) : std::nullopt;
-    state.set_is_secondary(index != 0);
-    state.set_is_eager(index == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
-                       mean_search_duration_ < kMaxEagerSearchDuration);
+    const std::optional<size_t> rank = has_primary ? FindReplicaRank(slot) : std::nullopt;
+    state.set_is_secondary(rank != 0);
+    // A slow node still searches its own slot, so that the controller notices its recovery.
+    state.set_is_eager(rank > 0 && (FindReplicaIndex(slot) == 0 ||
+                                    (rank == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
+                                     mean_search_duration_ < kMaxEagerSearchDuration)));
     if (const wire::AttemptId* attempt = secondary_searches_.FindAttempt(slot)) {
       *state.mutable_searched_attempt() = *attempt;
     }
@@ -132,17 +144,36 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   if (work.has_attempt()) ReserveSearchMemory(DecodeCutCount(work.fragments()));
   const Fragments fragments = work.has_attempt() ? DecodeFragments(work.fragments()) : Fragments();
 
-  for (const wire::WorkReply::Slot& slot_work : work.slots()) {
-    const Slot slot(slot_work.from().slot());
-    const auto entry = replicas_.find(slot);
-    if (entry == replicas_.end() || !MeasureStage(runtime(), advance_duration_, [&] {
-          return entry->second->Advance(run, slot_work);
-        })) {
-      continue;
+  std::vector<SlotSearch> searches;
+  for (int index = 0; index < work.slots_size(); ++index) {
+    const wire::WorkReply::Slot& slot_work = work.slots(index);
+    if (AdvanceReplica(run, slot_work) && slot_work.has_attempt_updates()) {
+      searches.push_back(PrepareSearch(work.attempt(), slot_work));
     }
-    if (slot_work.has_attempt_updates()) StartSearch(cell, work, slot_work, fragments);
+    if (searches.empty() || (searches.size() == 1 && JoinsNextSearch(work, index, fragments)))
+      continue;
+    SearchSlots(cell, std::exchange(searches, {}), fragments, work.splits_results());
   }
   last_run_ = std::move(run);
+}
+
+bool ShardService::AdvanceReplica(const SpliceRun& run, const wire::WorkReply::Slot& work) {
+  const auto entry = replicas_.find(Slot(work.from().slot()));
+  const TimePoint start_time = runtime().GetTime();
+  if (entry == replicas_.end() || !entry->second->Advance(run, work)) return false;
+  const TimePoint end_time = runtime().GetTime();
+  advance_duration_ += end_time - start_time;
+  if (Epoch(work.from().label_epoch()) < run.epoch)
+    advance_time_.AddSample(end_time - start_time, end_time);
+  return true;
+}
+
+// A primary in place of a slow node's would otherwise double this node's time in every epoch.
+bool ShardService::JoinsNextSearch(const wire::WorkReply& work, int index,
+                                   const Fragments& fragments) const {
+  return index + 1 < work.slots_size() && !work.slots(index + 1).from().is_secondary() &&
+         FindReplicaIndex(Slot(work.slots(index).from().slot())) != 0 &&
+         fragments.count <= kMaxConcurrentSearchCutCount && secondary_searches_.IsEmpty();
 }
 
 // This thread measures nothing during the search, so the node must release its free pages before.
@@ -156,22 +187,14 @@ void ShardService::ReserveSearchMemory(uint64_t cut_count) {
   account.MeasureRequiredBytes(account.limit_bytes());
 }
 
-void ShardService::StartSearch(Address cell, const wire::WorkReply& work,
-                               const wire::WorkReply::Slot& slot_work, const Fragments& fragments) {
-  wire::SlotResult result;
-  *result.mutable_attempt() = work.attempt();
-  result.set_slot(slot_work.from().slot());
-  const bool is_secondary = slot_work.from().is_secondary();
-  result.set_is_from_secondary(is_secondary);
-  SlotReplica& replica = *replicas_.at(Slot(result.slot()));
-  const std::vector<Update>& updates =
-      replica.StartAttempt(slot_work.attempt_updates(), Version(work.attempt().version()));
-  if (is_secondary && !slot_work.has_merge_members() && !replica.store()->links().IsEager() &&
-      fragments.count <= kMaxConcurrentSearchCutCount) {
-    return SearchFork(cell, std::move(result), updates, fragments);
-  }
-  SearchSlot(cell, std::move(result), updates, fragments, slot_work.merge_members(),
-             /*splits_result=*/work.splits_results() && !is_secondary && fragments.count > 1);
+ShardService::SlotSearch ShardService::PrepareSearch(const wire::AttemptId& attempt,
+                                                     const wire::WorkReply::Slot& work) {
+  SlotReplica& replica = *replicas_.at(Slot(work.from().slot()));
+  SlotSearch search{work, replica.StartAttempt(work.attempt_updates(), Version(attempt.version()))};
+  *search.result.mutable_attempt() = attempt;
+  search.result.set_slot(work.from().slot());
+  search.result.set_is_from_secondary(work.from().is_secondary());
+  return search;
 }
 
 void ShardService::SearchFork(Address cell, wire::SlotResult result,
@@ -211,33 +234,54 @@ CriticalPath ShardService::RecordSearch(CriticalPath path, TimePoint start_time,
   return path;
 }
 
-void ShardService::SearchSlot(Address cell, wire::SlotResult result,
-                              const std::vector<Update>& updates, const Fragments& fragments,
-                              const wire::MergeMembers& merge_members, bool splits_result) {
-  const TimePoint start_time = runtime().GetTime();
-  const Slot slot(result.slot());
-  const wire::AttemptId attempt = result.attempt();
-  ChangedLinksSink sink;
-  if (splits_result) {
-    result.set_part(wire::SlotResult::CERTIFICATE);
+void ShardService::SearchSlots(Address cell, std::vector<SlotSearch> searches,
+                               const Fragments& fragments, bool splits_results) {
+  SlotSearch& first = searches.front();
+  const Slot first_slot(first.result.slot());
+  const bool is_secondary = first.result.is_from_secondary();
+  // The search of a node's own slot is comparable between nodes, also on one that is slow.
+  const bool is_measured = searches.size() == 1 && FindReplicaIndex(first_slot) == 0;
+  if (is_secondary && searches.size() == 1 && !is_measured && !first.work.has_merge_members() &&
+      !FindStore(first_slot)->links().IsEager() &&
+      fragments.count <= kMaxConcurrentSearchCutCount) {
+    return SearchFork(cell, std::move(first.result), first.updates, fragments);
+  }
+  ChangedLinksSink sink;  // Only this thread may send.
+  if (splits_results && searches.size() == 1 && !is_secondary && fragments.count > 1) {
+    first.result.set_part(wire::SlotResult::CERTIFICATE);
     sink = [&](const std::vector<Link>& changed_links) {
-      wire::SlotResult first_part = result;
+      wire::SlotResult first_part = first.result;
       first_part.set_part(wire::SlotResult::CHANGED_LINKS);
       first_part.set_changed_links(EncodeList(changed_links));
       SendResult(cell, std::move(first_part));
     };
   }
 
+  const TimePoint start_time = runtime().GetTime();
   runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
-  SearchResult found =
-      FindStore(slot)->links().Search(updates, fragments, options().search_mode, sink);
-  result.set_changed_links(EncodeList(found.changed_links));
+  RunInParallel(searches.size(), [&](size_t index) {
+    SlotSearch& search = searches[index];
+    search.found = FindStore(Slot(search.result.slot()))
+                       ->links()
+                       .Search(search.updates, fragments, options().search_mode, sink);
+    search.result.set_changed_links(EncodeList(search.found.changed_links));
+  });
+  const TimePoint end_time = runtime().GetTime();
+  if (is_measured) search_time_.AddSample(end_time - start_time, end_time);
+  for (SlotSearch& search : searches)
+    MergeResult(cell, std::move(search), fragments.count, start_time);
+}
+
+void ShardService::MergeResult(Address cell, SlotSearch search, uint32_t fragment_count,
+                               TimePoint start_time) {
+  const Slot slot(search.result.slot());
+  const wire::AttemptId attempt = search.result.attempt();
   const Duration duration = runtime().GetTime() - start_time;
-  CriticalPath path = RecordSearch(work_path_, start_time, found);
+  CriticalPath path = RecordSearch(work_path_, start_time, search.found);
 
   ++open_task_count_;
-  auto send_links = [this, cell, path,
-                     result = std::move(result)](const std::vector<CrossingLink>& links) mutable {
+  auto send_links = [this, cell, path, result = std::move(search.result)](
+                        const std::vector<CrossingLink>& links) mutable {
     // The replica may have been dropped, or even loaded again, during the merge.
     const LabelledStore* store = FindStore(Slot(result.slot()));
     if (store != nullptr && store->version() == Version(result.attempt().base_version()) &&
@@ -251,9 +295,10 @@ void ShardService::SearchSlot(Address cell, wire::SlotResult result,
     }
     FinishTask();
   };
-  merges_.MergeCertificate(
-      attempt, merge_members, slot, fragments.count, std::move(found.certificate),
-      timeouts().GetMinMergeTimeout() + kMergeTimeoutPerSearch * duration, std::move(send_links));
+  merges_.MergeCertificate(attempt, search.work.merge_members(), slot, fragment_count,
+                           std::move(search.found.certificate),
+                           timeouts().GetMinMergeTimeout() + kMergeTimeoutPerSearch * duration,
+                           std::move(send_links));
 }
 
 void ShardService::SendResult(Address cell, wire::SlotResult result) {
@@ -313,6 +358,8 @@ void ShardService::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "advance_microseconds_total", advance_duration_.count());
   AddMetric(metrics, "search_microseconds_total", search_duration_.count());
   AddMetric(metrics, "work_microseconds_total", work_duration_.count());
+  advance_time_.FillReport(runtime().GetTime(), report);
+  search_time_.FillReport(runtime().GetTime(), report);
   payloads_.FillReport(report);
   merges_.FillReport(report);
 }

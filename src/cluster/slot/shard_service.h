@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/member/member.h"
+#include "cluster/member/step_time.h"
 #include "cluster/slot/merge_driver.h"
 #include "cluster/slot/payload_cache.h"
 #include "cluster/slot/search_queue.h"
@@ -19,26 +20,39 @@ class ShardService : public Member {
   ShardService(Runtime& runtime, NodeContext& context, SnapshotOrders& snapshot_orders);
 
  private:
+  struct SlotSearch {
+    const wire::WorkReply::Slot& work;
+    const std::vector<Update>& updates;
+    wire::SlotResult result;  // Names the slot and the attempt.
+    SearchResult found;
+  };
+
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
   MemoryReserve GetMemoryReserve() const override;
   void HandleReportReply(const wire::ReportReply& reply) override;
 
   LabelledStore* FindStore(Slot slot) const;
+  // The index of this node among the replicas of `slot` in the map.
+  std::optional<size_t> FindReplicaIndex(Slot slot) const;
+  // The same, with the slow nodes moved to the end. Rank 0 is the primary.
+  std::optional<size_t> FindReplicaRank(Slot slot) const;
   void PollCell(bool has_missed_broadcast = false);
-  // The next poll waits for the results of SearchSlot, since the cell would ask for them again.
+  // The next poll waits for the results of SearchSlots, since the cell would ask for them again.
   void FinishTask();
   void RunWork(Address cell, const wire::WorkReply& work);
   // Adds the search to the memory reserve, until the next report.
   void ReserveSearchMemory(uint64_t cut_count);
-  void StartSearch(Address cell, const wire::WorkReply& work,
-                   const wire::WorkReply::Slot& slot_work, const Fragments& fragments);
-  // Both complete and send `result`, which names the slot and the attempt.
-  void SearchSlot(Address cell, wire::SlotResult result, const std::vector<Update>& updates,
-                  const Fragments& fragments, const wire::MergeMembers& merge_members,
-                  bool splits_result);
+  bool AdvanceReplica(const SpliceRun& run, const wire::WorkReply::Slot& work);
+  // Whether the slot at `index` is searched concurrently with the next one.
+  bool JoinsNextSearch(const wire::WorkReply& work, int index, const Fragments& fragments) const;
+  SlotSearch PrepareSearch(const wire::AttemptId& attempt, const wire::WorkReply::Slot& work);
+  // These three complete and send the results.
+  void SearchSlots(Address cell, std::vector<SlotSearch> searches, const Fragments& fragments,
+                   bool splits_results);
   void SearchFork(Address cell, wire::SlotResult result, const std::vector<Update>& updates,
                   const Fragments& fragments);
+  void MergeResult(Address cell, SlotSearch search, uint32_t fragment_count, TimePoint start_time);
   // Returns `path`, extended by a search from `start_time` until now.
   CriticalPath RecordSearch(CriticalPath path, TimePoint start_time, const SearchResult& found);
   void SendResult(Address cell, wire::SlotResult result);
@@ -59,6 +73,8 @@ class ShardService : public Member {
   SpliceRun last_run_{wire::SpliceRun()};
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};
+  StepTime advance_time_{wire::StepTime::ADVANCE};
+  StepTime search_time_{wire::StepTime::SEARCH};
   uint64_t search_count_ = 0;
   uint64_t examined_count_ = 0;
   uint64_t returned_link_count_ = 0;

@@ -38,16 +38,26 @@ size_t CountDedicatedCandidates(const wire::Placement& placement, const ClusterO
   return 2 * (CountRequiredCells(placement, options) + 1) <= forest_count ? 1 : 0;
 }
 
+// The forest replicas that may have a job.
+std::vector<NodeId> ListEligibleNodes(const wire::ReplicaSet& forest,
+                                      const std::set<NodeId>& slow_nodes) {
+  const std::vector<NodeId> nodes(forest.nodes().begin(), forest.nodes().end());
+  std::vector<NodeId> fast_nodes = nodes;
+  std::erase_if(fast_nodes, [&](NodeId node) { return slow_nodes.contains(node); });
+  return fast_nodes.empty() ? nodes : fast_nodes;
+}
+
 // The holders of the first `count` home positions. One is absent if there is no spare for it.
-Positions FillPositions(const wire::ReplicaSet& forest, size_t count) {
+Positions FillPositions(const wire::ReplicaSet& forest, const std::vector<NodeId>& eligible_nodes,
+                        size_t count) {
   const auto homes = std::span(forest.home_nodes().data(), count);
   std::vector<NodeId> spares;
-  std::ranges::copy_if(forest.nodes(), std::back_inserter(spares),
+  std::ranges::copy_if(eligible_nodes, std::back_inserter(spares),
                        [&](NodeId node) { return std::ranges::count(homes, node) == 0; });
   Positions positions(count);
   auto spare = spares.begin();
   for (size_t index = 0; index < count; ++index) {
-    if (FindReplica(forest, homes[index])) {
+    if (std::ranges::count(eligible_nodes, homes[index]) > 0) {
       positions[index] = homes[index];
     } else if (spare != spares.end()) {
       positions[index] = *spare++;
@@ -109,17 +119,20 @@ size_t CountRequiredForests(const wire::Placement& placement, const ClusterOptio
                           placement.forest().home_nodes_size());
 }
 
-CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self)
+CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self,
+                       const std::set<NodeId>& slow_nodes)
     : shard_rank_(GetShardRank(placement, self)) {
   const wire::ReplicaSet& forest = placement.forest();
   const size_t cell_count = CountCells(placement, options);
-  Positions positions = FillPositions(forest, CountEpochJobs(placement, options));
+  const std::vector<NodeId> eligible_nodes = ListEligibleNodes(forest, slow_nodes);
+  Positions positions = FillPositions(forest, eligible_nodes, CountEpochJobs(placement, options));
   const auto cells = std::span(positions).first(cell_count);
   AppendMissingNodes(cells, cells_);
 
   AppendMissingNodes(std::span(positions).subspan(cell_count), takeover_order_);
   candidate_count_ = takeover_order_.empty() ? cells_.size() : takeover_order_.size();
   AppendMissingNodes(cells_, takeover_order_);
+  AppendMissingNodes(eligible_nodes, takeover_order_);
   AppendMissingNodes(forest.nodes(), takeover_order_);
 
   if (cell_count > 1) {
@@ -129,6 +142,7 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
     std::ranges::rotate(others, others.subspan(shard_rank_ / cell_count % others.size()).begin());
   }
   AppendMissingNodes(cells, preferred_forests_);
+  AppendMissingNodes(eligible_nodes, preferred_forests_);
   AppendMissingNodes(forest.nodes(), preferred_forests_);
   PreferAnotherZoneSecond(placement, std::span(preferred_forests_).first(cells_.size()));
   if (GetTreeDepth(placement, options) > 1 && preferred_forests_.size() > cells_.size()) {

@@ -1,11 +1,13 @@
-// What each forest replica does besides following the log, as a pure function of the cluster map.
-// It is a preference and not a rule: any replica serves the shards that poll it, and any replica
-// can take over as the coordinator.
+// What each forest replica does besides following the log, as a pure function of the cluster map
+// and of the slow nodes. It is a preference and not a rule: any replica serves the shards that poll
+// it, and any replica can take over as the coordinator.
 //
 // Jobs follow the order of the forest's home nodes. A spare replica takes the job of a home node
-// that has been dropped, so one failure moves only one cell's shards.
+// that has been dropped, so one failure moves only one cell's shards. It also takes that of a slow
+// node. Without a spare the other cells share that node's shards.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/topology/config.h"
@@ -29,7 +31,8 @@ size_t CountRequiredForests(const wire::Placement& placement, const ClusterOptio
 
 class CellLayout {
  public:
-  CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self);
+  CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self,
+             const std::set<NodeId>& slow_nodes = {});
 
   const TreePosition& tree_position() const { return tree_position_; }
   size_t cell_count() const { return cells_.size(); }

@@ -2,7 +2,7 @@
 //
 // Jobs follow the order of the forest's home nodes (cluster/topology/cell_layout.h), and these
 // functions only reorder them. That moves no replica and affects speed, never a result. A job
-// moves only after a fault of its node, and not because another node is faster.
+// moves only after the loss of its node. CellLayout avoids a slow one without a change of the map.
 #pragma once
 
 #include "cluster/topology/config.h"
@@ -10,9 +10,7 @@
 
 namespace spantree {
 
-// Exchanges each node that has a job, and is lost or far slower than the median replica, with the
-// fastest read replica, except with the last one. A coordinator that is starved of CPU time is
-// exchanged with any replica that is not.
+// Exchanges each node that has a job and is lost with a read replica, except with the last one.
 void ReassignFaultyJobs(wire::Placement& placement, const ClusterOptions& options,
                         const ConditionSource& get_condition);
 

@@ -74,12 +74,11 @@ struct ReplicaCondition {
   bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
   uint64_t memory_bytes = 0;  // Of the replica.
   bool is_lost = false;       // Unreachable for longer than a restart takes, or failed.
-  uint64_t apply_ns_per_change = 0;  // Of a forest replica; 0 if unknown.
-  Duration timer_lateness{};         // Of the node; see FailureMonitor.
-  ProvenCapacity proven_capacity;    // For the node's memory limit.
-  uint64_t checkpoint_bytes = 0;     // Of the replica.
-  uint64_t free_disk_bytes = 0;      // Above the minimum that the log keeps free.
-  bool is_in_crash_loop = false;     // Unlike is_failed, also if all other replicas are in one.
+  bool is_slow = false;       // Of the node; see FailureMonitor.
+  ProvenCapacity proven_capacity;  // For the node's memory limit.
+  uint64_t checkpoint_bytes = 0;   // Of the replica.
+  uint64_t free_disk_bytes = 0;    // Above the minimum that the log keeps free.
+  bool is_in_crash_loop = false;   // Unlike is_failed, also if all other replicas are in one.
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;

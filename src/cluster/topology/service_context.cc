@@ -38,13 +38,18 @@ std::vector<NodeId> ServiceContext::ListNearbyForests(size_t count) const {
 void ServiceContext::RefreshPlacement() {
   const std::shared_ptr<const wire::Placement> placement = node_context_.map.GetPlacement();
   if (std::exchange(placement_, placement) == placement) return;
-  layout_ = {*placement, options(), node()};
+  layout_ = {*placement, options(), node(), slow_nodes_};
   slots_ = ListSlots(*placement);
 }
 
 void ServiceContext::UpdateClusterView(const wire::ReportReply& reply) {
   wait_reason_ = reply.wait_reason();
   serving_forests_ = {reply.serving_forests().begin(), reply.serving_forests().end()};
+  const std::set<NodeId> slow_nodes(reply.slow_nodes().begin(), reply.slow_nodes().end());
+  failure_monitor().SetSlowNodes(slow_nodes);
+  if (std::exchange(slow_nodes_, slow_nodes) != slow_nodes) {
+    layout_ = {*placement_, options(), node(), slow_nodes};
+  }
   RefreshPlacement();
 }
 

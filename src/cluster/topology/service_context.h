@@ -42,8 +42,9 @@ class ServiceContext {
   // The active slots, in ascending order.
   const std::vector<Slot>& slots() const { return slots_; }
 
-  // These three are as of the controller's last reply.
+  // These four are as of the controller's last reply.
   const std::string& wait_reason() const { return wait_reason_; }
+  bool IsSlow(NodeId node) const { return slow_nodes_.contains(node); }
   bool IsForestServing(NodeId node) const { return serving_forests_.contains(node); }
   // Up to `count` forests: the two most preferred, then the serving ones, then the others.
   std::vector<NodeId> ListNearbyForests(size_t count) const;
@@ -65,6 +66,7 @@ class ServiceContext {
   CellLayout layout_;
   std::vector<Slot> slots_ = ListSlots(*placement_);
   std::set<NodeId> serving_forests_;
+  std::set<NodeId> slow_nodes_;
   std::string wait_reason_;
 };
 

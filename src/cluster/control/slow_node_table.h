@@ -1,0 +1,49 @@
+// Decides which nodes are *slow*: one of their reported steps takes far longer than on the median
+// node that performs it. The result affects which replica does a job, and never an answer. It is
+// not part of the cluster map, so a change costs neither a log entry nor the checkpoint claims.
+//
+// A slow node continues to perform every measured step, so that its recovery is noticed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/control/control_context.h"
+
+namespace spantree {
+
+class SlowNodeTable {
+ public:
+  explicit SlowNodeTable(ControlContext& context) : context_(context) {}
+
+  const std::set<NodeId>& slow_nodes() const { return slow_nodes_; }
+
+  // Forgets all reports, and continues with the slow nodes of the previous leader.
+  void StartTerm();
+  void AddReport(const wire::ServiceReport& report);
+  // Call it once per report interval.
+  void UpdateSlowNodes();
+
+ private:
+  struct Sample {
+    Duration duration;
+    TimePoint report_time;
+  };
+
+  // A step that is slower than its limit.
+  struct Excess {
+    wire::StepTime::Step step;
+    Duration duration;
+    Duration median;
+  };
+
+  std::map<NodeId, Excess> FindExcesses() const;
+
+  ControlContext& context_;
+  std::map<wire::StepTime::Step, std::map<NodeId, Sample>> samples_;
+  std::set<NodeId> slow_nodes_;
+  // Since when each node's samples have contradicted its membership in `slow_nodes_`.
+  std::map<NodeId, TimePoint> contradiction_times_;
+};
+
+}  // namespace spantree
