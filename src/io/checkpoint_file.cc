@@ -76,6 +76,15 @@ void WriteContents(TemporaryFile& file, const std::string& name, const Checkpoin
   append_block(kEndMarker, "");
 }
 
+// Returns null for an unreadable file, which must not prevent its own replacement.
+std::shared_ptr<File> TryOpenFile(FileSystem& file_system, const std::string& name) {
+  try {
+    return file_system.OpenFile(name);
+  } catch (const IoError&) {
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 void WriteCheckpoint(FileSystem& file_system, const std::string& name,
@@ -85,6 +94,8 @@ void WriteCheckpoint(FileSystem& file_system, const std::string& name,
   TemporaryFile file(file_system, name);
   try {
     WriteContents(file, name, header, history, write_blocks);
+    // Its close frees the blocks in steps. The rename would free them at once, and delay the log.
+    const std::shared_ptr<File> replaced_file = TryOpenFile(file_system, name);
     file.Commit(name);
   } catch (...) {
     file.Discard();

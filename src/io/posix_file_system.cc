@@ -12,6 +12,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
+#include <thread>
 
 #include "io/disk_call_timer.h"
 #include "io/file_descriptor.h"
@@ -86,6 +88,38 @@ uint64_t GetSubvolumeId(int descriptor, const path& file_path) {
   return arguments.treeid;
 }
 
+// The kernel grants a write lease only if no other descriptor, of any process, has the file open.
+bool IsOnlyDescriptor(int descriptor) {
+  // An open during the lease raises a signal. The default one would end the process.
+  return fcntl(descriptor, F_SETSIG, SIGURG) == 0 && fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0 &&
+         fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
+}
+
+// The last close of a removed file frees all its blocks, and every sync on that disk waits for
+// their discard. This frees them in steps, during about a quarter of the time. After a failure the
+// close frees the rest.
+void ShrinkRemovedFile(int descriptor, const path& directory, DiskCallTimer& timer) {
+  using Clock = DiskCallTimer::Clock;
+  constexpr off_t kStepBytes = 8 << 20;
+  // A file system with a journal discards the blocks after the call has returned.
+  constexpr Clock::duration kMinPause = std::chrono::milliseconds(4);
+  constexpr Clock::duration kMaxPause = std::chrono::milliseconds(50);
+  struct stat status = {};
+  if (fstat(descriptor, &status) != 0 || status.st_nlink > 0 || status.st_size <= kStepBytes ||
+      !IsOnlyDescriptor(descriptor)) {
+    return;
+  }
+  // A power loss must not bring back the name of a shortened file.
+  const FileDescriptor parent(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (const DiskCallTimer::Call call(timer); fsync(parent.get()) != 0) return;
+  for (off_t byte_count = status.st_size; byte_count > 0;) {
+    byte_count = std::max<off_t>(byte_count - kStepBytes, 0);
+    const Clock::time_point start_time = Clock::now();
+    if (const DiskCallTimer::Call call(timer); ftruncate(descriptor, byte_count) != 0) return;
+    std::this_thread::sleep_for(std::clamp(3 * (Clock::now() - start_time), kMinPause, kMaxPause));
+  }
+}
+
 // Files are written and read sequentially, and their users cache what they need again. So the pages
 // behind the last access leave the page cache, and the kernel reuses the same few. Otherwise
 // removing a file would free them all at once, which stalls a virtual machine that returns free
@@ -98,6 +132,7 @@ class PosixFile final : public File {
         path_(std::move(file_path)),
         timer_(std::move(timer)),
         directory_identity_(directory_identity) {}
+  ~PosixFile() override { ShrinkRemovedFile(descriptor_.get(), path_.parent_path(), *timer_); }
 
   std::string Read(uint64_t offset, size_t byte_count) override {
     const DiskCallTimer::Call call(*timer_);

@@ -49,11 +49,7 @@ void LogDisk::Write(WriteBatch batch, LogDamage damage,
       lifetime_.Guard([this, job, callback = std::move(callback)] {
         byte_count_ = store_->GetByteCount();
         first_segment_ = store_->GetFirstSegment();
-        if (!job->batch.removed_files.empty()) {
-          runtime_.RunInBackground(
-              Lane::kCompute,
-              [files = std::move(job->batch.removed_files)]() mutable { files.clear(); }, [] {});
-        }
+        CloseRemovedFiles(std::move(job->batch.removed_files));
         if (job->is_written) {
           is_writing_ = false;
         } else {
@@ -61,6 +57,21 @@ void LogDisk::Write(WriteBatch batch, LogDamage damage,
         }
         callback(job->is_written ? &job->batch : nullptr);
       }));
+}
+
+// Only the lane of the appends removes names, since a later log can reuse the segment numbers.
+void LogDisk::CloseRemovedFiles(FileList files) {
+  if (files.empty()) return;
+  const auto remove_next_files = [this] {
+    const auto next_files = std::make_shared<FileList>();
+    runtime_.RunInBackground(
+        Lane::kUrgentDisk,
+        [store = store_, next_files] { *next_files = store->RemoveUnlistedSegments(); },
+        lifetime_.Guard([this, next_files] { CloseRemovedFiles(std::move(*next_files)); }));
+  };
+  runtime_.RunInBackground(
+      Lane::kCompute, [files = std::move(files)]() mutable { files.clear(); },
+      lifetime_.Guard(remove_next_files));
 }
 
 void LogDisk::Load(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback) {

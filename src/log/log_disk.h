@@ -28,6 +28,11 @@ class LogDisk {
   uint64_t first_segment() const { return first_segment_; }
 
  private:
+  using FileList = std::vector<std::shared_ptr<File>>;
+
+  // Frees their blocks without delaying an append, and then those of all other obsolete segments.
+  void CloseRemovedFiles(FileList files);
+
   Runtime& runtime_;
   const uint64_t reserved_bytes_;
   const std::shared_ptr<SegmentStore> store_;  // Used on Lane::kUrgentDisk only.

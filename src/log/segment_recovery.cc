@@ -100,8 +100,9 @@ StoredLog SegmentStore::ReadLog() {
 StoredLog SegmentStore::Erase() {
   StoredLog log = Recover();
   WriteBatch batch{HardState(), StoredLog().snapshot, /*discards_entries=*/true};
-  if (Write(batch, /*reserved_bytes=*/0)) log = {};
-  return log;
+  if (!Write(batch, /*reserved_bytes=*/0)) return log;
+  RemoveAllUnlistedSegments();
+  return {};
 }
 
 // A corrupt term is no worse than an old one, which rejoining allows for.
@@ -152,7 +153,7 @@ void SegmentStore::FinishRepair() {
 }
 
 void SegmentStore::RemoveTornTail() {
-  RemoveUnlistedSegments();
+  RemoveAllUnlistedSegments();
   file_system_.SyncDirectory();
   if (!segment_list_.HasUnsealedSegment()) return;
   const LogSegment& segment = segment_list_.segments.back();

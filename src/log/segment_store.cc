@@ -107,9 +107,7 @@ void SegmentStore::WriteFiles(WriteBatch& batch) {
 
   if (finishes_repair) FinishRepair();
   // Recovery ignores the segments that the snapshot omits, so their removal need not be durable.
-  if (!repair_ && (batch.snapshot || finishes_repair)) {
-    batch.removed_files = RemoveUnlistedSegments();
-  }
+  if (batch.snapshot || finishes_repair) batch.removed_files = RemoveUnlistedSegments();
 }
 
 void SegmentStore::WriteHardState(HardState hard_state) {
@@ -159,15 +157,19 @@ void SegmentStore::WriteSnapshot(const WriteBatch& batch) {
 
 std::vector<std::shared_ptr<File>> SegmentStore::RemoveUnlistedSegments() {
   std::vector<std::shared_ptr<File>> files;
+  if (repair_) return files;  // The original log stays complete until the repair has finished.
   for (const uint64_t number : ListSegmentNumbers(file_system_)) {
+    if (files.size() == kMaxOpenRemovedFileCount) break;
     if (!std::ranges::binary_search(segment_list_.segments, number, {}, &LogSegment::number)) {
-      if (files.size() < kMaxOpenRemovedFileCount) {
-        files.push_back(file_system_.OpenFile(GetSegmentName(number)));
-      }
+      files.push_back(file_system_.OpenFile(GetSegmentName(number)));
       file_system_.RemoveFile(GetSegmentName(number));
     }
   }
   return files;
+}
+
+void SegmentStore::RemoveAllUnlistedSegments() {
+  while (!RemoveUnlistedSegments().empty()) continue;
 }
 
 void SegmentStore::StartSegment() {

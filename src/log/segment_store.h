@@ -43,6 +43,10 @@ class SegmentStore {
   // all writes, because the kernel may have dropped pages that a later fsync would not report.
   bool Write(WriteBatch& batch, uint64_t reserved_bytes);
 
+  // Removes a bounded number of the segments that a snapshot has made obsolete, and returns them
+  // still open. Write does that once. Repeat it after closing them, until the result is empty.
+  std::vector<std::shared_ptr<File>> RemoveUnlistedSegments();
+
   // Replaces the term file, the snapshot file and the synced end with their state in memory. It
   // fails like Write. A repair replaces those files itself, so this has no effect during one.
   bool RewriteMetadata();
@@ -67,8 +71,7 @@ class SegmentStore {
   void WriteFiles(WriteBatch& batch);
   void WriteHardState(HardState hard_state);
   void WriteSnapshot(const WriteBatch& batch);
-  // Returns a bounded number of the removed files, still open.
-  std::vector<std::shared_ptr<File>> RemoveUnlistedSegments();
+  void RemoveAllUnlistedSegments();
   void StartSegment();
   void AppendEntries(std::span<Entry> entries);
   void AppendSyncMarker();

@@ -40,6 +40,38 @@ TEST_F(PosixFileSystemTest, OpenFileOutlivesItsReplacement) {
   EXPECT_EQ(original->Read(0, 100), "original");
 }
 
+class LargeFileTest : public PosixFileSystemTest {
+ protected:
+  static constexpr uint64_t kFileBytes = 20 << 20;
+
+  LargeFileTest() { file->Truncate(kFileBytes); }
+
+  const std::filesystem::path path = directory.path() / "a/b/file";
+  std::shared_ptr<File> file = file_system->CreateFile("file");
+};
+
+TEST_F(LargeFileTest, LastCloseAfterTheRemovalShrinksTheFile) {
+  // Such a descriptor can neither read nor write, so it does not count as an open file.
+  const FileDescriptor observer(open(path.c_str(), O_PATH | O_CLOEXEC));
+  file_system->RemoveFile("file");
+  file.reset();
+  EXPECT_EQ(std::filesystem::file_size("/proc/self/fd/" + std::to_string(observer.get())), 0);
+}
+
+TEST_F(LargeFileTest, CloseKeepsTheContentsForAnotherReader) {
+  const std::shared_ptr<File> reader = OpenReadOnlyFile(path);
+  file_system->RemoveFile("file");
+  file.reset();
+  EXPECT_EQ(reader->GetSize(), kFileBytes);
+}
+
+TEST_F(LargeFileTest, CloseKeepsTheContentsForAHardLink) {
+  std::filesystem::create_hard_link(path, directory.path() / "link");
+  file_system->RemoveFile("file");
+  file.reset();
+  EXPECT_EQ(std::filesystem::file_size(directory.path() / "link"), kFileBytes);
+}
+
 TEST_F(PosixFileSystemTest, RenamesRemovesAndListsInOrder) {
   for (const char* name : {"d", "b", "c", "a"}) file_system->CreateFile(name)->Write(0, name);
   file_system->RenameFile("d", "a");

@@ -1,4 +1,5 @@
 // A compaction neither exhausts descriptors nor delays a member change.
+#include "log/log_cluster.h"
 #include "log/raft_scenario.h"
 #include "log/segment_store_fixture.h"
 
@@ -13,9 +14,33 @@ TEST_F(SegmentStoreTest, RemovalOfManySegmentsKeepsFewFilesOpen) {
 
   WriteBatch batch = MakeCompaction(1, kLastIndex);
   ASSERT_TRUE(store->Write(batch, 0));
-  EXPECT_LE(batch.removed_files.size(), 32);
+  // No segment is freed by the call that removes it, which would delay the next append.
+  size_t remaining_count = kLastIndex / 4;
+  for (auto files = std::move(batch.removed_files); !files.empty();
+       files = store->RemoveUnlistedSegments()) {
+    EXPECT_LE(files.size(), 32);
+    remaining_count -= files.size();
+    ASSERT_EQ(ListSegmentNumbers(*file_system).size(), remaining_count);
+  }
   EXPECT_THAT(ListSegmentNumbers(*file_system), testing::IsEmpty());
   EXPECT_EQ(GetLastPosition(Reopen()).index, kLastIndex);
+}
+
+TEST(TruncationTest, IdleMemberRemovesAllOfManyObsoleteSegments) {
+  LogOptions options = MakeOptionsWithoutEpochs();
+  options.segment_bytes = 1;
+  LogCluster cluster(1, options);
+  const auto count_segments = [&] {
+    const auto directory = cluster.GetMachine(0).disk().OpenDirectory(ServiceKind::kLog);
+    return ListSegmentNumbers(*directory).size();
+  };
+  for (uint64_t link_id = 1; link_id <= 200; ++link_id) {
+    ASSERT_TRUE(cluster.Write(MakeWrite(link_id)));
+  }
+  ASSERT_GE(count_segments(), 200);
+  cluster.TruncateAll();
+  cluster.world().RunFor(std::chrono::seconds(1));
+  EXPECT_LE(count_segments(), 3);
 }
 
 TEST(MemberChangeTest, ChangeContinuesWhileTheSnapshotIsAheadOfTheWitnesses) {
