@@ -14,7 +14,8 @@ class ResumeTokenStore;
 
 // When payloads travel as streams (docs/log.md). All values are positive.
 struct RelayOptions {
-  // The leader sends a smaller round to each follower, which saves one hop.
+  // The leader sends a smaller round to each follower, which saves one hop. At a low rate it does
+  // so for a few times this size (log/payload_distributor.cc).
   uint64_t min_round_bytes = 24 << 10;
   // A client sends a smaller payload to the leader alone, over one connection.
   uint64_t min_proposal_bytes = 192 << 10;

@@ -5,6 +5,12 @@
 namespace spantree {
 namespace {
 
+// A stream costs one more hop, in which a node could send several copies of a few chunks. So the
+// leader sends this multiple of min_round_bytes directly per interval, which is 8 MB/s by default.
+// Above that rate its copies would overload a node with one core.
+constexpr uint64_t kDirectRoundCount = 4;
+constexpr Duration kDirectRoundInterval = std::chrono::milliseconds(12);
+
 uint64_t GetRecordedBytes(const wire::StreamRange& range) {
   return range.byte_count() + 4 * sizeof(range);
 }
@@ -78,13 +84,22 @@ void PayloadDistributor::StreamNewEntries(const wire::AppendRequest& request) {
   StreamBodies(updates, /*includes_subscribers=*/true);
 }
 
+// A leaky bucket. Streamed bytes fill it too, so a high rate streams every round that is not small.
+bool PayloadDistributor::RecordRoundBytes(uint64_t byte_count) {
+  const uint64_t min_bytes = exchange_.options().min_round_bytes;
+  const uint64_t capacity = kDirectRoundCount * min_bytes;
+  const TimePoint now = runtime_.GetTime();
+  const Duration round_duration = kDirectRoundInterval * std::min(byte_count, capacity) / capacity;
+  const TimePoint drain_time = std::max(drain_time_, now) + round_duration;
+  drain_time_ = std::min(drain_time, now + kDirectRoundInterval);
+  return byte_count >= min_bytes && (byte_count > capacity || drain_time > drain_time_);
+}
+
 void PayloadDistributor::StreamBodies(std::span<const EntryBody> bodies,
                                       bool includes_subscribers) {
   size_t byte_count = 0;
   for (const EntryBody& body : bodies) byte_count += body.bytes.size();
-  if (byte_count < exchange_.options().min_round_bytes ||
-      byte_count > exchange_.options().GetMaxStreamBytes())
-    return;
+  if (!RecordRoundBytes(byte_count) || byte_count > exchange_.options().GetMaxStreamBytes()) return;
   std::vector<NodeId> followers = ListLogMembers(raft_.GetMembers());
   std::erase_if(followers, [this](NodeId node) { return !raft_.IsKeepingUp(node); });
   const wire::RelayGroup subscribers =

@@ -43,6 +43,8 @@ class PayloadDistributor {
   };
 
   void StreamNewEntries(const wire::AppendRequest& request);
+  // Returns true if the new `byte_count` bytes are to be streamed.
+  bool RecordRoundBytes(uint64_t byte_count);
   void StreamBodies(std::span<const EntryBody> bodies, bool includes_subscribers);
 
   Runtime& runtime_;
@@ -50,6 +52,7 @@ class PayloadDistributor {
   PayloadExchange exchange_;
   SubscriberTable subscribers_;
   LogPosition last_sent_position_;
+  TimePoint drain_time_ = TimePoint::min();  // When the recent rounds have left the bucket.
   std::map<uint64_t, Reference> references_;                     // By body hash.
   std::deque<std::pair<uint64_t, wire::StreamRange>> recorded_;  // The same, oldest first.
   uint64_t recorded_bytes_ = 0;

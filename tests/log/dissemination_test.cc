@@ -177,6 +177,32 @@ TEST_P(DisseminationTest, SubscriberThatStopsReadingGetsNoChunksUntilItHasCaught
   EXPECT_GT(sent_bytes[node], payload_bytes / 2);  // It relays again.
 }
 
+class SmallRoundTest : public DisseminationTest {};
+INSTANTIATE_TEST_SUITE_P(, SmallRoundTest, testing::Values(6'000));
+
+TEST_P(SmallRoundTest, RoundsSaveTheHopOfARelayAtALowRateOnly) {
+  size_t chunk_count = 0;
+  is_lost = [&](const sim::Envelope& envelope) {
+    chunk_count += envelope.message.log().has_chunk();
+    return false;
+  };
+  for (int index = 0; index < 20; ++index) {
+    WriteAndRead();
+    cluster.world().RunFor(10ms);
+  }
+  ASSERT_GT(payload_bytes / 20, RelayOptions().min_round_bytes);
+  EXPECT_EQ(chunk_count, 0);
+
+  sent_bytes.clear();
+  payload_bytes = 0;
+  for (int index = 0; index < 100; ++index) {
+    cluster.StartWrite(MakeNextWrite());
+    cluster.world().RunFor(2ms);
+  }
+  WriteAndRead();
+  EXPECT_LT(sent_bytes[leader], 1.3 * payload_bytes);
+}
+
 // Writes 16 MiB within 110 ms, which the fastest majority could commit as it arrives.
 class WriteThrottleTest : public DisseminationTest {
  protected:
