@@ -20,7 +20,7 @@ void LogDisk::Recover(bool erases_log, std::function<void(StoredLog)> callback) 
       Lane::kUrgentDisk,
       [store = store_, log, erases_log] { *log = erases_log ? store->Erase() : store->Recover(); },
       lifetime_.Guard([this, log, callback = std::move(callback)] {
-        byte_count_ = store_->GetByteCount();
+        CopyStoreState();
         callback(std::move(*log));
       }));
 }
@@ -47,8 +47,7 @@ void LogDisk::Write(WriteBatch batch, LogDamage damage,
         }
       },
       lifetime_.Guard([this, job, callback = std::move(callback)] {
-        byte_count_ = store_->GetByteCount();
-        first_segment_ = store_->GetFirstSegment();
+        CopyStoreState();
         CloseRemovedFiles(std::move(job->batch.removed_files));
         if (job->is_written) {
           is_writing_ = false;
@@ -57,6 +56,18 @@ void LogDisk::Write(WriteBatch batch, LogDamage damage,
         }
         callback(job->is_written ? &job->batch : nullptr);
       }));
+}
+
+void LogDisk::CopyStoreState() {
+  byte_count_ = store_->GetByteCount();
+  first_segment_ = store_->GetFirstSegment();
+  segment_list_ = store_->segment_list();
+}
+
+uint64_t LogDisk::GetClosedSegmentBytes(uint64_t number) const {
+  const auto& segments = segment_list_.segments;
+  const bool is_closed = !segments.empty() && number < segments.back().number;
+  return is_closed ? segment_list_.GetSegmentBytes(number) : 0;
 }
 
 // Only the lane of the appends removes names, since a later log can reuse the segment numbers.

@@ -26,10 +26,14 @@ class LogDisk {
   uint64_t byte_count() const { return byte_count_; }
   // As SegmentStore::GetFirstSegment after the last write.
   uint64_t first_segment() const { return first_segment_; }
+  // The length that a restart reads of the segment `number`, or 0 unless a later one follows it.
+  uint64_t GetClosedSegmentBytes(uint64_t number) const;
 
  private:
   using FileList = std::vector<std::shared_ptr<File>>;
 
+  // No write may be in progress.
+  void CopyStoreState();
   // Frees their blocks without delaying an append, and then those of all other obsolete segments.
   void CloseRemovedFiles(FileList files);
 
@@ -39,6 +43,7 @@ class LogDisk {
   bool is_writing_ = false;
   uint64_t byte_count_ = 0;
   uint64_t first_segment_ = 0;
+  SegmentList segment_list_;
   Lifetime lifetime_;
 };
 

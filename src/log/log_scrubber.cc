@@ -50,10 +50,11 @@ uint64_t GetEndOffset(const Entry& entry) {
 
 }  // namespace
 
-LogScrubber::LogScrubber(Runtime& runtime, const RaftLog& log, std::function<bool()> is_active,
-                         Duration pass_interval)
+LogScrubber::LogScrubber(Runtime& runtime, const RaftLog& log, const LogDisk& disk,
+                         std::function<bool()> is_active, Duration pass_interval)
     : runtime_(runtime),
       log_(log),
+      disk_(disk),
       is_active_(std::move(is_active)),
       pass_interval_(pass_interval) {
   StartScrubber();
@@ -95,7 +96,12 @@ Scrubber::Step LogScrubber::CreateStep() {
          GetEndOffset(log_.GetEntry(last_step_index_)) < start.offset + kStepBytes) {
     ++last_step_index_;
   }
-  return [&files, start, end_offset = GetEndOffset(log_.GetEntry(last_step_index_))] {
+  uint64_t end_offset = GetEndOffset(log_.GetEntry(last_step_index_));
+  // A restart also needs the sync marker that ends a closed segment.
+  if (!is_in_segment(last_step_index_ + 1)) {
+    end_offset = std::max(end_offset, disk_.GetClosedSegmentBytes(start.segment));
+  }
+  return [&files, start, end_offset] {
     VerifyRecords(files, start, end_offset);
     return end_offset - start.offset;
   };

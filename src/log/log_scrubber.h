@@ -6,15 +6,15 @@
 #pragma once
 
 #include "io/scrubber.h"
-#include "log/segment_store.h"
+#include "log/log_disk.h"
 
 namespace spantree {
 
 class LogScrubber {
  public:
   // `is_active` is false while the member rejoins, which may include a repair of its files.
-  LogScrubber(Runtime& runtime, const RaftLog& log, std::function<bool()> is_active,
-              Duration pass_interval);
+  LogScrubber(Runtime& runtime, const RaftLog& log, const LogDisk& disk,
+              std::function<bool()> is_active, Duration pass_interval);
 
   // A read has failed for the entry at `index`.
   void RecordCorruptEntry(LogIndex index);
@@ -34,6 +34,7 @@ class LogScrubber {
 
   Runtime& runtime_;
   const RaftLog& log_;
+  const LogDisk& disk_;
   const std::function<bool()> is_active_;
   const Duration pass_interval_;
   LogIndex last_step_index_ = 0;  // Of the last entry of the last step; 0 between passes.

@@ -52,8 +52,8 @@ class PayloadDistributor {
   PayloadExchange exchange_;
   SubscriberTable subscribers_;
   LogPosition last_sent_position_;
-  TimePoint drain_time_ = TimePoint::min();  // When the recent rounds have left the bucket.
-  std::map<uint64_t, Reference> references_;                     // By body hash.
+  TimePoint drain_time_ = TimePoint::min();   // When the recent rounds have left the bucket.
+  std::map<uint64_t, Reference> references_;  // By body hash.
   std::deque<std::pair<uint64_t, wire::StreamRange>> recorded_;  // The same, oldest first.
   uint64_t recorded_bytes_ = 0;
 };

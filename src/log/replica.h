@@ -106,7 +106,7 @@ class Replica {
   PeerTransport transport_;
   ReadServer read_server_;
   ReplayFilter replay_filter_;
-  LogScrubber scrubber_{runtime_, raft_.log(), [this] { return !raft_.is_rejoining(); },
+  LogScrubber scrubber_{runtime_, raft_.log(), disk_, [this] { return !raft_.is_rejoining(); },
                         context_.options.scrub_interval};
   std::optional<Sequencer> sequencer_;  // Present while raft_ leads.
   std::optional<Term> first_led_term_;

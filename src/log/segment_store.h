@@ -54,6 +54,7 @@ class SegmentStore {
   // Later entries go to a segment above `number`, so that a compaction can remove that one.
   void CloseSegmentsThrough(uint64_t number) { max_closed_number_ = number; }
 
+  const SegmentList& segment_list() const { return segment_list_; }
   uint64_t GetByteCount() const;
   // A restart reads no segment with a lower number.
   uint64_t GetFirstSegment() const;

@@ -61,6 +61,24 @@ TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
   }
 }
 
+TEST(ScrubTest, LogMemberRepairsTheLastSyncMarkerOfAClosedSegment) {
+  Scenario scenario(SetLogMemberCount(MakeScenarioConfig(ChooseRoles(4)), 3));
+  // The claim of the stopped node retains the following entries.
+  scenario.GetMachine(3).Crash();
+  scenario.CommitRandomRequests(50);
+  scenario.world().RunFor(2s);
+  Disk& disk = scenario.GetMachine(1).disk();
+  const auto files = disk.OpenDirectory(ServiceKind::kLog);
+  const std::vector<uint64_t> numbers = ListSegmentNumbers(*files);
+  ASSERT_GE(numbers.size(), 3);
+  const std::string name = GetSegmentName(numbers.at(1));
+  disk.FlipBit(ServiceKind::kLog, name, files->OpenFile(name)->GetSize() - 1);
+  ASSERT_FALSE(AreFilesIntact(scenario, {1, ServiceKind::kLog}));
+  scenario.world().RunFor(6s);
+  EXPECT_TRUE(AreFilesIntact(scenario, {1, ServiceKind::kLog}));
+  scenario.client().history().CheckNothingLost();
+}
+
 TEST(ScrubTest, LogMemberRestoresADeletedTermOrSnapshotFile) {
   for (const char* name : {kTermFileName, kSnapshotFileName}) {
     Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
