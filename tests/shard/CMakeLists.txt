@@ -1,1 +1,1 @@
-spantree_add_test(shard DEPENDS spantree_forest spantree_shard)
+spantree_add_test(shard DEPENDS spantree_forest spantree_shard spantree_workload)

@@ -1,11 +1,9 @@
-// A seeded graph with dense ids, its updates, and certificates by a plain scan of its links.
+// A seeded graph with dense ids, and its updates.
 #pragma once
 
 #include <random>
 
-#include "forest/forest_view.h"
-#include "graph/fragments.h"
-#include "graph/update.h"
+#include "shard/scanned_links.h"
 
 namespace spantree {
 
@@ -33,44 +31,13 @@ class ChangingGraph {
     for (Update& update : updates) {
       const LinkId id(DrawBelow(kLinkCount));
       update = DrawChange(DrawBelow(2) == 0 ? tree[DrawBelow(tree.size())]
-                                            : links_[id.value].value_or(DrawLink(id)));
+                                            : links_.by_id()[id.value].value_or(DrawLink(id)));
     }
     if (DrawBelow(4) == 0) AppendDisconnection(updates);
     return updates;
   }
 
-  // Applies `updates`, and returns their certificate. `view` is the forest before them.
-  std::vector<CrossingLink> ApplyAndScan(std::span<const Update> updates, const ForestView& view,
-                                         const Fragments& fragments) {
-    const std::vector<std::optional<Link>> old_links = links_;
-    for (const Update& update : updates) ApplyUpdate(update, links_[update.link.id.value]);
-    std::vector<SiteId> sites(kSiteIdCount);
-    for (uint64_t site = 0; site < sites.size(); ++site) sites[site] = SiteId(site);
-    const std::vector<TourPosition> positions = view.GetPositions(sites);
-    const auto get_fragment = [&](SiteId site) {
-      return fragments.by_position.GetValue(positions[site.value].value);
-    };
-    std::vector<CrossingLink> candidates;
-    for (const std::optional<Link>& link : links_) {
-      if (!link || get_fragment(link->site_a) == get_fragment(link->site_b)) continue;
-      const Change change = ClassifyChange(old_links[link->id.value], link);
-      if (change != Change::kNone && change != Change::kDearer) continue;
-      candidates.push_back({*link, get_fragment(link->site_a), get_fragment(link->site_b)});
-    }
-    std::ranges::sort(candidates, IsLighter, &CrossingLink::link);
-    std::vector<bool> is_omitted(kLinkCount);
-    for (const CrossingLink& dearer : fragments.dearer_links)
-      is_omitted[dearer.link.id.value] = true;
-    UnionFind groups(fragments.count);
-    std::vector<CrossingLink> certificate;
-    for (const CrossingLink& candidate : candidates) {
-      if (groups.Unite(candidate.fragment_a, candidate.fragment_b) &&
-          !is_omitted[candidate.link.id.value]) {
-        certificate.push_back(candidate);
-      }
-    }
-    return certificate;
-  }
+  ScannedLinks& links() { return links_; }
 
  private:
   static constexpr uint64_t kSiteCount = 5'000;
@@ -120,7 +87,7 @@ class ChangingGraph {
     const uint64_t first_site = DrawBelow(kSiteCount);
     const uint64_t site_count = 1 + DrawBelow(8);
     const auto is_inside = [&](SiteId site) { return site.value - first_site < site_count; };
-    for (const std::optional<Link>& link : links_) {
+    for (const std::optional<Link>& link : links_.by_id()) {
       if (link && is_inside(link->site_a) != is_inside(link->site_b)) {
         updates.push_back(Update::MakeDelete(link->id));
       }
@@ -129,7 +96,7 @@ class ChangingGraph {
 
   GraphShape shape_;
   std::mt19937_64 random_;
-  std::vector<std::optional<Link>> links_{kLinkCount};  // By id.
+  ScannedLinks links_{kSiteIdCount, kLinkCount};
 };
 
 }  // namespace spantree
