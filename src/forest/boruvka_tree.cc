@@ -317,12 +317,8 @@ inline size_t BoruvkaTree::MergeClimbers(std::span<const Climber> group, Climber
     }
     Climber& survivor = output[slots[slot]];
     if (IsLighter(climber.maximum, survivor.maximum)) std::swap(climber, survivor);
-    if (climber.maximum == 0) {
-      paths.equal_nodes.push_back({climber.node, survivor.node});
-    } else {
-      const LinkId base_node(static_cast<uint32_t>(climber.maximum));
-      paths.edges.push_back({{.id = base_node}, climber.node, survivor.node});
-    }
+    const LinkId base_node(static_cast<uint32_t>(climber.maximum));
+    paths.edges.push_back({{.id = base_node}, climber.node, survivor.node});
   }
   return output_count;
 }
@@ -376,7 +372,7 @@ void BoruvkaTree::CompressPaths(std::span<const Terminal> terminals, CompressedP
     is_leaf_level ? AscendFromLeaves(climbers) : AscendFromClusters(climbers);
   }
   for (auto& edge : std::span(paths.edges).subspan(first_edge)) {
-    edge.key = link_keys_[edge.key.id.value];
+    edge.key = edge.key.id.value == 0 ? kEmptyPathKey : link_keys_[edge.key.id.value];
   }
 }
 

@@ -27,7 +27,8 @@ void DropTrivialGroups(LargeVector<Terminal>& terminals, CompressedPaths& paths)
     terminals[kept_count++] = terminals[index++];
     for (; index < terminals.size() && terminals[index].group == group; ++index) {
       if (terminals[index].position == terminals[kept_count - 1].position) {
-        paths.equal_nodes.push_back({terminals[index].node, terminals[kept_count - 1].node});
+        paths.edges.push_back(
+            {kEmptyPathKey, terminals[index].node, terminals[kept_count - 1].node});
       } else {
         terminals[kept_count++] = terminals[index];
       }

@@ -102,7 +102,7 @@ struct Terminal {
 };
 
 // A forest over nodes that preserves the path maximum between any two terminals of one group. Each
-// edge has the key of a distinct tree link.
+// edge has the key of a distinct tree link, or kEmptyPathKey if its nodes are the same site.
 struct CompressedPaths {
   struct Edge {
     LinkKey key;
@@ -112,7 +112,6 @@ struct CompressedPaths {
 
   uint32_t node_count = 0;
   UninitializedVector<Edge> edges;
-  UninitializedVector<std::array<uint32_t, 2>> equal_nodes;  // Pairs that are the same site.
 };
 
 }  // namespace spantree
