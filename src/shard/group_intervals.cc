@@ -17,13 +17,14 @@ constexpr uint64_t kNsPerInterval = 4;
 constexpr uint32_t kAbsent = UINT32_MAX;
 constexpr size_t kIntervalsPerTask = 1 << 14;
 
-// The links between two ranges of one group force descents, and long ranges have many of them. A
-// hole costs only the links of its own positions.
+// A hole costs the entries of all its positions. The two ends of ranges that it saves cost several
+// lists for each level of the index.
 bool ShouldSpanHole(uint64_t previous_length, uint64_t hole_length, uint64_t next_length) {
   constexpr uint64_t kMinLongRangeLength = 256;
+  constexpr uint64_t kMaxHoleLength = 1024;
   constexpr uint64_t kMinLengthRatio = 4;
   return previous_length >= std::max(kMinLongRangeLength, kMinLengthRatio * hole_length) &&
-         hole_length <= std::max(kMinLongRangeLength, next_length);
+         hole_length <= std::clamp(next_length, kMinLongRangeLength, kMaxHoleLength);
 }
 
 }  // namespace
@@ -37,8 +38,7 @@ void GroupIntervals::RegroupIntervals(const RoundGroups& groups) {
     size_t kept_end = begin;
     uint32_t previous_group = kAbsent;
     for (size_t index = begin; index < end; ++index) {
-      const uint32_t root = groups.roots[intervals_[index].value];
-      const uint32_t group = groups.states[root] == kIsolated ? previous_group : root;
+      const uint32_t group = groups.roots[intervals_[index].value];
       kept[kept_end] = {intervals_[index].start, group};
       kept_end += group != std::exchange(previous_group, group);
     }

@@ -119,7 +119,9 @@ bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& c
   }
   if (!conditions.needs_indexes) return false;
   // Ski rental: index again once the searches have lost as much time as that takes.
-  return (piece_count > 0 && GetRelativeOverhead(conditions.search_overhead_ns, link_count) >= 1) ||
+  const bool is_outdated =
+      piece_count > 0 || std::ranges::any_of(tiers, &Tier::HasDeadIndexEntries);
+  return (is_outdated && GetRelativeOverhead(conditions.search_overhead_ns, link_count) >= 1) ||
          std::ranges::any_of(tiers, &Tier::LacksRangeIndex);
 }
 

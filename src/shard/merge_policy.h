@@ -16,7 +16,7 @@ inline constexpr uint64_t kMinLinksPerPiece = 8;
 struct CompactionPlan {
   enum class Kind : uint8_t {
     kMerge,    // Replaces tiers above the base with one.
-    kRelabel,  // Moves all tiers to current coordinates, without copying their links.
+    kRelabel,  // Moves all tiers to current coordinates and indexes them, without copying links.
     kRebuild,  // One step of a rebuild.
   };
 
@@ -60,7 +60,7 @@ SpliceBacklog ClassifySpliceBacklog(std::span<const Tier> tiers);
 // `piece_count` pieces and `update_count` updates take in a store of `link_count` links.
 double GetRelativeBacklog(uint64_t piece_count, uint64_t update_count, uint64_t link_count);
 // The share of the interval between two relabellings in which searches lose `overhead_ns` to
-// outdated coordinates.
+// outdated coordinates and dead index entries.
 double GetRelativeOverhead(uint64_t overhead_ns, uint64_t link_count);
 // The threads of a job since whose start a relative `backlog` has arrived. A job on all cores
 // preempts the threads of the epochs despite its lower priority, so it gets few unless it is late.
@@ -72,7 +72,7 @@ bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count);
 // What decides, besides the sizes of the tiers, which job runs.
 struct CompactionConditions {
   BaseLayout base;
-  // The estimated time that searches have lost to outdated coordinates since the last relabelling.
+  // The sum of CutSearchResult::overhead_ns since the last relabelling.
   uint64_t search_overhead_ns = 0;
   // The mean size of a splice if relabelling is eager, else 0.
   uint64_t eager_piece_count = 0;

@@ -5,6 +5,7 @@
 
 #include "graph/check.h"
 #include "graph/parallel_algorithms.h"
+#include "graph/radix_sort.h"
 
 namespace spantree {
 namespace {
@@ -16,19 +17,7 @@ constexpr size_t kMaxBlockCount = 1024;
 constexpr int kMaxBucketBitsPerBlock = 16;
 constexpr size_t kSampledKeyCount = 256;
 constexpr size_t kLinksPerTask = 1 << 15;
-
-// The other positions for which a node's list takes no further entry.
-struct ClosedRange {
-  bool ContainsPosition(uint32_t position) const { return position - first <= max_distance; }
-  void AddPosition(uint32_t position) {
-    const uint32_t last = std::max(first + max_distance, position);
-    first = std::min(first, position);
-    max_distance = last - first;
-  }
-
-  uint32_t first;
-  uint32_t max_distance;
-};
+constexpr RangeIndex::Entry kUnusedEntry = {UINT32_MAX, 0};
 
 // Calls `visit(rank, position, other position)` for both sites of the live links in [begin, end).
 template <class Visit>
@@ -53,11 +42,23 @@ uint32_t FindMaxPosition(std::span<const Label> labels, const LinkBitmap& is_liv
       }));
 }
 
+// Preserves the rank order at each position.
+void SortByPosition(std::span<RangeIndex::Entry> bucket, int bucket_shift) {
+  UninitializedVector<RangeIndex::Entry> entries(bucket.begin(), bucket.end());
+  RadixSort(entries, [offset_mask = (1U << bucket_shift) - 1](RangeIndex::Entry entry) {
+    return entry.rank_and_offset & offset_mask;
+  });
+  std::ranges::copy(entries, bucket.begin());
+}
+
 }  // namespace
 
 RangeIndex::RangeIndex(std::span<const Link> links, std::span<const Label> labels,
                        const LinkBitmap& is_live)
-    : link_count_(links.size()), sample_stride_(links.size() / kSampledKeyCount + 1) {
+    : next_rank_shift_(std::bit_width(links.size() / UINT16_MAX)),
+      link_count_(links.size()),
+      indexed_link_count_(is_live.CountSetBits(0, links.size())),
+      sample_stride_(links.size() / kSampledKeyCount + 1) {
   SPANTREE_CHECK(!links.empty() && links.size() <= INT32_MAX, "link_count={}", links.size());
   for (size_t rank = 0; rank < links.size(); rank += sample_stride_) {
     sampled_keys_.push_back(GetKey(links[rank]));
@@ -65,11 +66,12 @@ RangeIndex::RangeIndex(std::span<const Link> links, std::span<const Label> label
   ChooseShifts(links.size(), FindMaxPosition(labels, is_live));
   const size_t bucket_count = size_t{block_count_} << (block_shift_ - bucket_shift_);
   bucket_offsets_ = LargeArray<uint32_t>(bucket_count + 1, Contents::kArbitrary);
-  for (int level = 1; level <= GetTopLevel(); ++level) {
-    node_entries_.emplace_back((bucket_count >> (kFanOutBits * level)) * GetCapacity(level),
-                               Contents::kArbitrary);
+  for (int level = 1; level < top_level_; ++level) {
+    const size_t size = (bucket_count >> (kFanOutBits * level)) * GetCapacity(level);
+    levels_.push_back({LargeArray<Entry>(size, Contents::kArbitrary),
+                       LargeArray<uint16_t>(size, Contents::kArbitrary)});
   }
-  neighbours_.resize(block_count_);
+  block_lists_.resize(block_count_);
 
   // Two stable counting sorts, by block and then by bucket, preserve the rank order.
   LargeArray<uint16_t> buckets;
@@ -98,6 +100,7 @@ void RangeIndex::ChooseShifts(size_t link_count, uint32_t max_position) {
     ++block_shift_;
   }
   block_count_ = (max_position >> block_shift_) + 1;
+  top_level_ = (block_shift_ - bucket_shift_ + kFanOutBits - 1) / kFanOutBits;
 }
 
 std::vector<uint32_t> RangeIndex::PartitionByBlock(std::span<const Label> labels,
@@ -136,68 +139,101 @@ std::vector<uint32_t> RangeIndex::PartitionByBlock(std::span<const Label> labels
   return offsets;
 }
 
-void RangeIndex::IndexBlock(uint32_t block, uint32_t offset, std::span<const uint16_t> buckets) {
-  const std::vector<Entry> entries(&entries_[offset], &entries_[offset + buckets.size()]);
+void RangeIndex::IndexBlock(uint32_t block, uint32_t offset, std::span<uint16_t> buckets) {
+  std::vector<Entry> entries(&entries_[offset], &entries_[offset + buckets.size()]);
   std::vector<uint32_t> cursors(size_t{1} << (block_shift_ - bucket_shift_));
-  std::vector<uint8_t> is_neighbour(block_count_);
-  std::vector<Neighbour> neighbours(block_count_);
-  size_t neighbour_count = 0;
-  const int bucket_shift = bucket_shift_;
-  const int block_shift = block_shift_;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    ++cursors[buckets[index]];
-    const uint32_t other_block = entries[index].other_position >> block_shift;
-    if (is_neighbour[other_block] != 0) continue;
-    is_neighbour[other_block] = 1;
-    neighbours[neighbour_count++] = {other_block, entries[index].rank_and_offset >> bucket_shift};
-  }
-  neighbours_[block].assign(neighbours.begin(), neighbours.begin() + neighbour_count);
+  for (const uint16_t bucket : buckets) ++cursors[bucket];
   uint32_t* const bucket_offsets = &bucket_offsets_[block * cursors.size()];
   std::exclusive_scan(cursors.begin(), cursors.end(), bucket_offsets, offset);
   std::copy_n(bucket_offsets, cursors.size(), cursors.begin());
   for (size_t index = 0; index < entries.size(); ++index) {
     entries_[cursors[buckets[index]]++] = entries[index];
   }
+  for (size_t bucket = 0; bucket < cursors.size(); ++bucket) {
+    if (cursors[bucket] - bucket_offsets[bucket] <= kMaxRankOrderedBucketSize) continue;
+    SortByPosition({&entries_[bucket_offsets[bucket]], &entries_[cursors[bucket]]}, bucket_shift_);
+  }
   FillNodeLists(block, entries, buckets);
 }
 
-void RangeIndex::FillNodeLists(uint32_t block, std::span<const Entry> entries,
-                               std::span<const uint16_t> buckets) {
-  for (int level = 1; level <= GetTopLevel(); ++level) {
-    const int bucket_bits = kFanOutBits * level;
-    const int node_shift = bucket_shift_ + bucket_bits;
-    const uint32_t node_count = 1U << (block_shift_ - node_shift);
-    const uint32_t first_node = block * node_count;
+void RangeIndex::FillNodeLists(uint32_t block, std::span<Entry> entries,
+                               std::span<uint16_t> buckets) {
+  if (top_level_ == 0) return;
+  for (int level = 1; level < top_level_; ++level) {
     const size_t capacity = GetCapacity(level);
-    Entry* const lists = &node_entries_[level - 1][first_node * capacity];
-    std::fill_n(lists, node_count * capacity, Entry{UINT32_MAX, 0});
-    const size_t lightest_count = GetLightestCount(level);
-    std::vector<uint32_t> sizes(node_count);
-    std::vector<ClosedRange> closed_ranges(node_count);
-    for (uint32_t node = 0; node < node_count; ++node) {
-      closed_ranges[node] = {(first_node + node) << node_shift, (1U << node_shift) - 1};
+    const size_t offset = capacity * block << (block_shift_ - GetNodeShift(level));
+    auto& [lists, next_ranks] = levels_[level - 1];
+    entries = entries.first(
+        FillLevel(block, level, entries, buckets, capacity, &lists[offset], &next_ranks[offset]));
+  }
+  // An unused entry follows the last target, and EntryFilter reads beyond it.
+  const size_t capacity = block_count_ + kEntriesPerCacheLine;
+  std::vector<Entry> list(capacity);
+  std::vector<uint16_t> next_ranks(capacity);
+  FillLevel(block, top_level_, entries, buckets, capacity, list.data(), next_ranks.data());
+  const size_t size =
+      std::ranges::find(list, kUnusedEntry.rank_and_offset, &Entry::rank_and_offset) - list.begin();
+  const size_t padded_size = (size / kEntriesPerCacheLine + 1) * kEntriesPerCacheLine;
+  block_lists_[block] = {{list.begin(), list.begin() + padded_size},
+                         {next_ranks.begin(), next_ranks.begin() + size}};
+}
+
+size_t RangeIndex::FillLevel(uint32_t block, int level, std::span<Entry> entries,
+                             std::span<uint16_t> buckets, size_t capacity, Entry* lists,
+                             uint16_t* next_ranks) const {
+  const int node_shift = GetNodeShift(level);
+  const int bucket_bits = node_shift - bucket_shift_;
+  const uint32_t node_count = 1U << (block_shift_ - node_shift);
+  const uint32_t first_node = block * node_count;
+  std::fill_n(lists, node_count * capacity, kUnusedEntry);
+  std::fill_n(next_ranks, node_count * capacity, UINT16_MAX);
+  std::vector<uint32_t> sizes(node_count);
+  // For each node, a direct-mapped cache of its listed targets.
+  struct CachedTarget {
+    uint32_t target = UINT32_MAX;
+    uint16_t list_index = 0;
+    uint16_t has_next_rank = 0;
+  };
+  const uint32_t cache_size = std::bit_ceil(2 * capacity);
+  std::vector<CachedTarget> caches(node_count * cache_size);
+  size_t kept_count = 0;
+  size_t index = 0;
+  for (uint32_t open_count = node_count; index < entries.size() && open_count > 0; ++index) {
+    const Entry entry = entries[index];
+    const uint16_t bucket = buckets[index];
+    const uint32_t node = bucket >> bucket_bits;
+    const uint32_t target = entry.other_position >> node_shift;
+    CachedTarget& cached = caches[node * cache_size + (target & (cache_size - 1))];
+    // No level needs a link within the node, or the third lightest to a target.
+    const uint32_t is_kept =
+        (target != first_node + node) & ~((cached.target == target) & cached.has_next_rank);
+    entries[kept_count] = entry;
+    buckets[kept_count] = bucket;
+    kept_count += is_kept;
+    // One branch, which is seldom taken whether the links are short or long.
+    if (sizes[node] >= is_kept * capacity) continue;
+    const std::span<Entry> list(lists + node * capacity, sizes[node]);
+    if (cached.target != target) {
+      const auto get_target = [&](Entry listed) { return listed.other_position >> node_shift; };
+      const bool may_be_listed = cached.target != CachedTarget().target;
+      const auto found = may_be_listed ? std::ranges::find(list, target, get_target) : list.end();
+      cached = {target, static_cast<uint16_t>(found - list.begin())};
     }
-    // The ranges only grow, so a batch can be filtered without a branch before it changes them.
-    constexpr size_t kBatchSize = 256;
-    std::array<uint32_t, kBatchSize> indexes;
-    for (size_t begin = 0; begin < entries.size(); begin += kBatchSize) {
-      size_t count = 0;
-      for (size_t index = begin; index < std::min(begin + kBatchSize, entries.size()); ++index) {
-        indexes[count] = index;
-        const ClosedRange range = closed_ranges[buckets[index] >> bucket_bits];
-        count += range.ContainsPosition(entries[index].other_position) ? 0 : 1;
-      }
-      for (const uint32_t index : std::span(indexes).first(count)) {
-        const size_t node = buckets[index] >> bucket_bits;
-        ClosedRange& range = closed_ranges[node];
-        if (range.ContainsPosition(entries[index].other_position)) continue;
-        const uint32_t size = ++sizes[node];
-        lists[node * capacity + size - 1] = entries[index];
-        if (size > lightest_count) range.AddPosition(entries[index].other_position);
-        if (size == capacity) range = {0, UINT32_MAX};
-      }
+    const size_t offset = node * capacity + cached.list_index;
+    if (cached.list_index == list.size()) {
+      lists[offset] = entry;
+      open_count -= ++sizes[node] == capacity ? 1 : 0;
+    } else {
+      cached.has_next_rank = 1;
+      next_ranks[offset] = std::min<uint16_t>(
+          next_ranks[offset], entry.rank_and_offset >> bucket_shift_ >> next_rank_shift_);
     }
   }
+  if (kept_count < index) {
+    std::copy(buckets.begin() + index, buckets.begin() + entries.size(), &buckets[kept_count]);
+    std::copy(entries.begin() + index, entries.end(), &entries[kept_count]);
+  }
+  return kept_count + entries.size() - index;
 }
 
 uint32_t RangeIndex::FindRankBound(LinkKey key) const {

@@ -3,17 +3,16 @@
 // A link's *rank* is its index in its segment, so ranks are in LinkKey order. Each link has one
 // entry per site. The ranges form a tree of fan-out 8:
 // - A *bucket* (level 0) lists all entries at its positions, about 16.
-// - A node of level l has 8^l buckets, and lists the lightest entries whose other site is outside.
-//   Of the remaining such entries, it lists the *records*: those whose other position is lower, or
-//   higher, than that of all lighter ones. The lightest that leaves any interval around the node is
-//   a record.
+// - A *node* of level l has 8^l buckets. Its *targets* are the other nodes of its level that its
+//   links reach. It lists the lightest entry for each target, up to a capacity, and
+//   bounds the rank of the second lightest.
+// - The nodes of the top level are the *blocks*. There are at most 1,024, so they may have fewer
+//   than 8 children, and they list all of their targets.
 //
-// Every list is in rank order. The positions are also divided into at most 1,024 *blocks*, and a
-// sparse matrix has the lowest rank between each pair of them that a link joins.
-//
-// The entries of removed links stay, so the lists and the matrix remain lower bounds.
+// Every list is in rank order. The entries of removed links stay, so they remain lower bounds.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "graph/link.h"
@@ -24,17 +23,13 @@ namespace spantree {
 
 class RangeIndex {
  public:
-  static constexpr int kFanOutBits = 3;
   static constexpr size_t kEntriesPerCacheLine = 8;
+  // A larger bucket, such as that of a hub, is in the order of (position, rank).
+  static constexpr size_t kMaxRankOrderedBucketSize = 512;
 
   struct Entry {
     uint32_t rank_and_offset;  // The low bucket_shift() bits are those of the site's position.
     uint32_t other_position;
-  };
-
-  struct Neighbour {
-    uint32_t block;
-    uint32_t min_rank;
   };
 
   // Indexes the `links` whose bit in `is_live` is set, in O(links) on the compute threads. `links`
@@ -46,23 +41,34 @@ class RangeIndex {
   int block_shift() const { return block_shift_; }
   uint32_t block_count() const { return block_count_; }
   size_t link_count() const { return link_count_; }
-  // No node is wider than a block.
-  int GetTopLevel() const { return (block_shift_ - bucket_shift_) / kFanOutBits; }
-  uint32_t GetLastPosition(uint32_t block) const { return ((block + 1) << block_shift_) - 1; }
-  uint32_t GetLastPosition() const { return GetLastPosition(block_count_ - 1); }
+  // The links that were live when the index was built.
+  size_t indexed_link_count() const { return indexed_link_count_; }
+  // That of the blocks. It is 0 if they are buckets.
+  int top_level() const { return top_level_; }
+  // A node of `level` has 2^GetNodeShift(level) positions.
+  int GetNodeShift(int level) const {
+    return std::min(bucket_shift_ + kFanOutBits * level, block_shift_);
+  }
+  uint32_t GetLastPosition() const { return (block_count_ << block_shift_) - 1; }
 
   // Of the buckets [begin, end), bucket by bucket.
   std::span<const Entry> GetBucketEntries(size_t begin, size_t end) const {
     return {entries_.data() + bucket_offsets_[begin], entries_.data() + bucket_offsets_[end]};
   }
-  // `level` is at least 1. The list has GetLightestCount(level) entries, and then the lightest
-  // records. If it is not full, it ends with ranks that exceed those of all links.
+  // `level` is at least 1. A list that has all targets ends with ranks that exceed those of all
+  // links. Otherwise the links to the omitted targets are heavier than its last entry.
   std::span<const Entry> GetNodeEntries(int level, size_t node) const {
-    return {&node_entries_[level - 1][node * GetCapacity(level)], GetCapacity(level)};
+    if (level == top_level_) return block_lists_[node].entries;
+    return {&levels_[level - 1].entries[node * GetCapacity(level)], GetCapacity(level)};
   }
-  static size_t GetLightestCount(int level) { return size_t{1} << (2 * level); }
-  // The row of the matrix for `block`, in rank order.
-  std::span<const Neighbour> GetNeighbours(uint32_t block) const { return neighbours_[block]; }
+  // A lower bound on the ranks of the node's other links to the target of its entry `index`. It
+  // holds for those that are lighter than the last entry.
+  uint32_t GetNextRank(int level, size_t node, size_t index) const {
+    const uint16_t next_rank =
+        level == top_level_ ? block_lists_[node].next_ranks[index]
+                            : levels_[level - 1].next_ranks[node * GetCapacity(level) + index];
+    return uint32_t{next_rank} << next_rank_shift_;
+  }
   // Returns a rank, at most the link count, from which no link is lighter than `key`.
   uint32_t FindRankBound(LinkKey key) const;
 
@@ -71,10 +77,22 @@ class RangeIndex {
   }
 
  private:
+  static constexpr int kFanOutBits = 3;
   static constexpr size_t kPaddingEntryCount = 2 * kEntriesPerCacheLine;
 
-  // n entries in random order have about 2 ln(n) records. All levels take 3 bytes per link.
-  static size_t GetCapacity(int level) { return GetLightestCount(level) + (level == 1 ? 12 : 32); }
+  // The lists of one or more nodes. A next rank lacks its low `next_rank_shift_` bits.
+  template <template <class...> class Array>
+  struct Lists {
+    Array<Entry> entries;
+    Array<uint16_t> next_ranks;
+  };
+
+  // Below the top level. A node has about a dozen targets if the links join nearby sites. All
+  // levels take 3 bytes per link.
+  static size_t GetCapacity(int level) {
+    constexpr std::array<size_t, 5> kCapacities = {12, 40, 128, 256, 512};
+    return kCapacities[level - 1];
+  }
 
   void ChooseShifts(size_t link_count, uint32_t max_position);
   // Fills `entries_` in the order of (block, rank), and `buckets` with each entry's bucket within
@@ -82,18 +100,25 @@ class RangeIndex {
   std::vector<uint32_t> PartitionByBlock(std::span<const Label> labels, const LinkBitmap& is_live,
                                          LargeArray<uint16_t>& buckets);
   // `buckets` has the elements of the block's entries, which start at `offset`.
-  void IndexBlock(uint32_t block, uint32_t offset, std::span<const uint16_t> buckets);
-  void FillNodeLists(uint32_t block, std::span<const Entry> entries,
-                     std::span<const uint16_t> buckets);
+  void IndexBlock(uint32_t block, uint32_t offset, std::span<uint16_t> buckets);
+  // Takes the block's entries in rank order, and overwrites them.
+  void FillNodeLists(uint32_t block, std::span<Entry> entries, std::span<uint16_t> buckets);
+  // Fills `lists`, of `capacity` entries each, for the block's nodes of `level`. Moves the entries
+  // that a higher level may need to the front, and returns their count.
+  size_t FillLevel(uint32_t block, int level, std::span<Entry> entries, std::span<uint16_t> buckets,
+                   size_t capacity, Entry* lists, uint16_t* next_ranks) const;
 
   int bucket_shift_ = 0;
   int block_shift_ = 0;
+  int top_level_ = 0;
   uint32_t block_count_ = 0;
   LargeArray<Entry> entries_;  // In the order of (bucket, rank).
   LargeArray<uint32_t> bucket_offsets_;
-  std::vector<LargeArray<Entry>> node_entries_;     // By level, from 1.
-  std::vector<std::vector<Neighbour>> neighbours_;  // By block.
+  std::vector<Lists<LargeArray>> levels_;  // From 1 to below the top.
+  std::vector<Lists<std::vector>> block_lists_;
+  int next_rank_shift_;
   size_t link_count_;
+  size_t indexed_link_count_;
   size_t sample_stride_;
   std::vector<LinkKey> sampled_keys_;  // Of the ranks that are multiples of `sample_stride_`.
 };

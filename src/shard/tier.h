@@ -44,6 +44,7 @@ class Tier {
   size_t CountLinksThrough(LinkKey key) const;
 
   // Builds the inverse and the range index, unless the tier has them or is too small to need them.
+  // Replaces a range index that has dead entries.
   void BuildSearchIndexes();
   // Does nothing if the tier has an inverse, or if its splice is the identity.
   void ComputeInverse();
@@ -58,6 +59,9 @@ class Tier {
   // False for a small tier, which a search scans.
   bool LacksRangeIndex() const {
     return live_count_ >= kMinIndexedLinkCount && !segment_.range_index;
+  }
+  bool HasDeadIndexEntries() const {
+    return segment_.range_index && segment_.range_index->indexed_link_count() > live_count_;
   }
   // `segment` has the same links in other coordinates, which all lower tiers must move to as well:
   // the tier's splice becomes the identity.

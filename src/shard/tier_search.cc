@@ -1,8 +1,10 @@
 #include "shard/tier_search.h"
 
+#include <mutex>
+
 #include "graph/parallel_algorithms.h"
-#include "graph/radix_sort.h"
 #include "shard/entry_filter.h"
+#include "shard/group_ranges.h"
 
 namespace spantree {
 namespace {
@@ -16,8 +18,6 @@ constexpr uint64_t kNsPerList = 25;
 constexpr uint64_t kNsPerLookup = 20;
 constexpr uint64_t kNsPerCandidate = 12;
 
-// A group that covers fewer blocks does not gain from the matrix.
-constexpr uint32_t kMinBlocksPerLargeGroup = 6;
 // The estimated work that repays waking a compute thread.
 constexpr uint64_t kMinCostPerThreadNs = 50'000;
 constexpr size_t kMinTasksPerThread = 4;
@@ -28,7 +28,6 @@ constexpr size_t kRunPrefetchDistance = 8;
 constexpr size_t kMaxUnorderedEntryCount = 256;
 constexpr size_t kMaxPrefetchedNodeEntryCount = 32;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
-constexpr uint32_t kFanOut = 1 << RangeIndex::kFanOutBits;
 
 [[gnu::always_inline]] inline void PrefetchEntries(std::span<const RangeIndex::Entry> entries,
                                                    size_t max_count) {
@@ -39,24 +38,70 @@ constexpr uint32_t kFanOut = 1 << RangeIndex::kFanOutBits;
   if (count > 0) __builtin_prefetch(&entries[count - 1]);
 }
 
+// By 2^shift.
+uint32_t DivideRoundingUp(uint32_t value, int shift) {
+  return (value + (uint64_t{1} << shift) - 1) >> shift;
+}
+
+// The positions [first, last] of an index node that `group` covers in part, and to which a node
+// within the group has a link of `min_rank`.
+struct MixedTarget {
+  uint32_t group;
+  uint32_t first;
+  uint32_t last;
+  uint32_t min_rank;
+};
+
+// Removes each target that is within another of its group.
+void MergeNestedTargets(std::vector<MixedTarget>& targets) {
+  std::ranges::sort(targets, {}, [](const MixedTarget& target) {
+    return std::pair(uint64_t{target.group} << 32 | target.first, ~target.last);
+  });
+  size_t count = 0;
+  for (const MixedTarget& target : targets) {
+    if (count > 0 && targets[count - 1].group == target.group &&
+        targets[count - 1].last >= target.last) {
+      targets[count - 1].min_rank = std::min(targets[count - 1].min_rank, target.min_rank);
+    } else {
+      targets[count++] = target;
+    }
+  }
+  targets.resize(count);
+}
+
 }  // namespace
+
+// What the workers of one FindLightestLinks share.
+struct TierSearch::Round {
+  const RoundGroups& groups;
+  const GroupRanges group_ranges;
+  const std::span<uint32_t> best_ranks;
+  SearchBudget& budget;
+  std::mutex mutex{};
+  std::vector<MixedTarget> mixed_targets{};  // Guarded by `mutex`.
+};
 
 // One thread's part of FindLightestLinks. Threads share `best_ranks`, whose elements only decrease,
 // so an outdated value excludes fewer links but never a wrong one.
 class TierSearch::Worker {
  public:
-  Worker(const TierSearch& search, const RoundGroups& groups, std::span<uint32_t> best_ranks,
-         SearchBudget& budget)
+  Worker(const TierSearch& search, Round& round)
       : search_(search),
         index_(search.index()),
-        groups_(groups),
-        best_ranks_(best_ranks),
-        budget_(budget) {}
+        round_(round),
+        groups_(round.groups),
+        best_ranks_(round.best_ranks),
+        budget_(round.budget) {}
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() {
     budget_.AddCost(cost_ns_ - reported_cost_ns_);
     budget_.AddExaminedLinks(examined_count_);
+    budget_.AddOverhead(overhead_ns_);
+    if (mixed_targets_.empty()) return;
+    const std::scoped_lock lock(round_.mutex);
+    round_.mixed_targets.insert(round_.mixed_targets.end(), mixed_targets_.begin(),
+                                mixed_targets_.end());
   }
 
   // Calls `visit(worker, index)` for each index below `count`, and finishes the runs. The cost of
@@ -86,102 +131,69 @@ class TierSearch::Worker {
     if (begin == count) return;
     std::atomic<size_t> next_begin = begin;
     RunInParallel(std::min(thread_count, (count - begin - 1) / task_size + 1), [&](size_t) {
-      Worker worker(search_, groups_, best_ranks_, budget_);
+      Worker worker(search_, round_);
       for (size_t task_begin = 0; (task_begin = next_begin.fetch_add(task_size)) < count;) {
         run_task(worker, task_begin);
       }
     });
   }
 
-  // [first, last] is a part of `interval`, within which no link needs to be found. The result is
-  // complete only after FinishRuns.
-  void SearchRange(uint32_t first, uint32_t last, const Range& interval) {
-    const uint32_t first_bucket = first >> index_.bucket_shift();
-    const uint32_t last_bucket = last >> index_.bucket_shift();
-    // The nodes of level 1 between the two buckets.
-    const uint32_t begin = first_bucket / kFanOut + 1;
-    const uint32_t end = last_bucket / kFanOut;
-    if (begin >= end || index_.GetTopLevel() == 0) {
-      AddBucketRun({first, last, interval});
+  // Searches the positions [first, last] of `range`. The result is complete only after FinishRuns,
+  // and after SearchFromOutside for each mixed target.
+  void SearchRange(uint32_t first, uint32_t last, const Range& range) {
+    last = std::min(last, index_.GetLastPosition());
+    if (first > last || !search_.HasLighterLink(GetBestRank(range.group))) return;
+    const int shift = index_.GetNodeShift(1);
+    const uint32_t begin = DivideRoundingUp(first, shift);
+    const uint32_t end = (uint64_t{last} + 1) >> shift;
+    if (begin >= end || index_.top_level() == 0) {
+      AddBucketRun({first, last, range});
     } else {
-      const int node_shift = index_.bucket_shift() + RangeIndex::kFanOutBits;
-      AddCover(interval, 1, begin, end);
-      AddBucketRun({first, (begin << node_shift) - 1, interval});
-      AddBucketRun({end << node_shift, last, interval});
+      AddCover(range, 1, begin, end);
+      if (first < begin << shift) AddBucketRun({first, (begin << shift) - 1, range});
+      if (last != (end << shift) - 1) AddBucketRun({end << shift, last, range});
     }
-    if (node_runs_.size() + bucket_runs_.size() >= kRunsPerBatch) FinishRuns();
+    FinishFullBatch();
+  }
+
+  // The lists of a hole's nodes could omit a link to a short range of its group.
+  void SearchHole(const Range& hole) {
+    const uint32_t last = std::min(hole.last, index_.GetLastPosition());
+    if (hole.first > last || !search_.HasLighterLink(GetBestRank(hole.group))) return;
+    AddBucketRun({hole.first, last, hole});
+    FinishFullBatch();
+  }
+
+  // Finds the links between the group's nodes and the positions of `target` outside the group.
+  // That replaces a descent into each node that has a link to `target`.
+  void SearchFromOutside(const MixedTarget& target) {
+    const auto ranges = round_.group_ranges.GetRanges(target.group);
+    size_t next =
+        ranges.size() - round_.group_ranges.GetRangesFrom(target.group, target.first).size();
+    for (; target.min_rank < GetBestRank(target.group); ++next) {
+      const bool is_last = next == ranges.size();
+      if (is_last || ranges[next].first > target.first) {
+        const Range gap = {next == 0 ? 0 : ranges[next - 1].last + 1,
+                           is_last ? UINT32_MAX : ranges[next].first - 1, target.group, kOutside};
+        SearchRange(std::max(gap.first, target.first), std::min(gap.last, target.last), gap);
+      }
+      if (is_last || ranges[next].last >= target.last) break;
+    }
   }
 
   // Breadth-first, so that the cache misses of several runs overlap, and so that the wide nodes
   // have lowered the best ranks before any descent.
   void FinishRuns() {
-    VisitRuns(node_runs_, [this](NodeRun run) { SearchNodes(run); });
+    VisitRuns(node_runs_, [this](const NodeRun& run) { SearchNodes(run); });
     VisitRuns(bucket_runs_, [this](const BucketRun& run) { SearchBuckets(run); });
     OfferCandidates();
   }
 
-  // `intervals` are all those of one group, in order. A block is *inner* if the group covers it,
-  // *outer* if the group has none of it, and otherwise *mixed*. The lists of an inner block may be
-  // full of light links to other inner blocks, and the matrix shows that without reading them.
-  void SearchLargeGroup(std::span<const Range> intervals) {
-    const uint32_t group = intervals.front().group;
-    std::vector<BlockKind> kinds(index_.block_count(), BlockKind::kOuter);
-    std::vector<MixedPart> mixed_parts;
-    for (const Range& interval : intervals) {
-      for (uint32_t block = GetBlock(interval.first); block <= GetBlock(interval.last); ++block) {
-        const Range whole = GetBlockRange(block, group);
-        if (interval.first <= whole.first && whole.last <= interval.last) {
-          kinds[block] = BlockKind::kInner;
-        } else {
-          kinds[block] = BlockKind::kMixed;
-          mixed_parts.push_back({std::max(interval.first, whole.first),
-                                 std::min(interval.last, whole.last), &interval});
-        }
-      }
-    }
-    // By their lightest links to outer blocks. Unless that link is dead, the first one suffices.
-    std::vector<std::pair<uint32_t, uint32_t>> inner_blocks;
-    for (uint32_t block = 0; block < index_.block_count(); ++block) {
-      if (kinds[block] != BlockKind::kInner) continue;
-      inner_blocks.emplace_back(FindMinRank(block, kinds, BlockKind::kOuter), block);
-    }
-    std::ranges::sort(inner_blocks);
-    RunWorkers(inner_blocks.size(), [&](Worker& worker, size_t index) {
-      const auto [min_rank, block] = inner_blocks[index];
-      if (min_rank >= GetBestRank(group)) return;
-      const Range whole = GetBlockRange(block, group);
-      worker.SearchRange(whole.first, whole.last,
-                         *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
-      worker.FinishRuns();
-    });
-    RunWorkers(mixed_parts.size(), [&](Worker& worker, size_t index) {
-      const MixedPart& part = mixed_parts[index];
-      worker.SearchRange(part.first, part.last, *part.interval);
-    });
-    std::vector<std::span<const MixedPart>> mixed_blocks;
-    for (auto begin = mixed_parts.begin(); begin != mixed_parts.end();) {
-      const uint32_t block = GetBlock(begin->first);
-      const auto end = std::ranges::upper_bound(
-          begin, mixed_parts.end(), index_.GetLastPosition(block), {}, &MixedPart::first);
-      if (!inner_blocks.empty() &&
-          FindMinRank(block, kinds, BlockKind::kInner) < GetBestRank(group)) {
-        mixed_blocks.emplace_back(begin, end);
-      }
-      begin = end;
-    }
-    RunWorkers(mixed_blocks.size(), [&](Worker& worker, size_t index) {
-      worker.SearchMixedBlockFromOutside(intervals, mixed_blocks[index]);
-    });
-  }
-
  private:
-  enum class BlockKind : uint8_t { kInner, kMixed, kOuter };
-
-  // The positions of `interval` in one mixed block.
-  struct MixedPart {
-    uint32_t first;
-    uint32_t last;
-    const Range* interval;
+  // Why a run follows the list of its parent node. A run that does not has the defaults.
+  struct Descent {
+    uint32_t min_rank = 0;     // Of the links that the run can add.
+    bool is_overhead = false;  // A dead entry caused it, here or at a higher level.
   };
 
   // The nodes [begin, end) of a level above 0, which are within `interval`.
@@ -190,7 +202,7 @@ class TierSearch::Worker {
     uint32_t begin;
     uint32_t end;
     Range interval;
-    uint32_t min_rank = 0;  // Of the links that the nodes can add.
+    Descent descent{};
   };
 
   // The positions [first, last] of `interval`, which are read from their buckets.
@@ -198,7 +210,7 @@ class TierSearch::Worker {
     uint32_t first;
     uint32_t last;
     Range interval;
-    uint32_t min_rank = 0;
+    Descent descent{};
   };
 
   // An entry that leaves its interval.
@@ -209,10 +221,10 @@ class TierSearch::Worker {
     Range::Kind kind;  // Of the interval.
   };
 
-  uint32_t GetBlock(uint32_t position) const { return position >> index_.block_shift(); }
-  Range GetBlockRange(uint32_t block, uint32_t group) const {
-    return {block << index_.block_shift(), index_.GetLastPosition(block), group, kInside};
+  void FinishFullBatch() {
+    if (node_runs_.size() + bucket_runs_.size() >= kRunsPerBatch) FinishRuns();
   }
+
   uint32_t GetRank(RangeIndex::Entry entry) const {
     return entry.rank_and_offset >> index_.bucket_shift();
   }
@@ -227,45 +239,19 @@ class TierSearch::Worker {
     return budget_.IsExceeded(cost_ns_ - reported_cost_ns_);
   }
 
-  // Of the links from `block` to a block of `kind`, or UINT32_MAX.
-  uint32_t FindMinRank(uint32_t block, std::span<const BlockKind> kinds, BlockKind kind) {
-    const auto neighbours = index_.GetNeighbours(block);
-    const auto found = std::ranges::find(
-        neighbours, kind, [&](RangeIndex::Neighbour neighbour) { return kinds[neighbour.block]; });
-    cost_ns_ += kNsPerList + kNsPerEntry * (found - neighbours.begin());
-    return found == neighbours.end() ? UINT32_MAX : found->min_rank;
-  }
-
-  // Finds the links from an inner block to the mixed one of `parts`, at their sites outside the
-  // group.
-  void SearchMixedBlockFromOutside(std::span<const Range> intervals,
-                                   std::span<const MixedPart> parts) {
-    const uint32_t group = intervals.front().group;
-    const Range whole = GetBlockRange(GetBlock(parts.front().first), group);
-    for (size_t index = 0; index <= parts.size(); ++index) {
-      // Modulo 2^32, the gap before parts[index] is empty exactly if these are equal.
-      const uint32_t first = index == 0 ? whole.first : parts[index - 1].last + 1;
-      const uint32_t limit = index == parts.size() ? whole.last + 1 : parts[index].first;
-      if (first == limit) continue;
-      const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
-      SearchRange(first, limit - 1,
-                  {next == intervals.begin() ? 0 : next[-1].last + 1,
-                   next == intervals.end() ? UINT32_MAX : next->first - 1, group, kOutside});
-    }
-  }
-
   // Covers the nodes [begin, end) of `level` with the widest nodes. Those come first, because they
   // tend to have the lightest links.
   void AddCover(const Range& interval, int level, uint32_t begin, uint32_t end) {
     const auto add_run = [&](uint32_t run_begin, uint32_t run_end) {
       if (run_begin < run_end) node_runs_.push_back({level, run_begin, run_end, interval});
     };
-    const uint32_t parent_begin = (begin + kFanOut - 1) / kFanOut;
-    const uint32_t parent_end = end / kFanOut;
-    if (level == index_.GetTopLevel() || parent_begin >= parent_end) return add_run(begin, end);
+    const int shift = index_.GetNodeShift(level + 1) - index_.GetNodeShift(level);
+    const uint32_t parent_begin = DivideRoundingUp(begin, shift);
+    const uint32_t parent_end = end >> shift;
+    if (level == index_.top_level() || parent_begin >= parent_end) return add_run(begin, end);
     AddCover(interval, level + 1, parent_begin, parent_end);
-    add_run(begin, kFanOut * parent_begin);
-    add_run(kFanOut * parent_end, end);
+    add_run(begin, parent_begin << shift);
+    add_run(parent_end << shift, end);
   }
 
   [[gnu::always_inline]] void AddBucketRun(const BucketRun& run) {
@@ -278,13 +264,17 @@ class TierSearch::Worker {
   template <class Run, class Visit>
   void VisitRuns(std::vector<Run>& runs, Visit visit) {
     const auto may_improve_group = [this](const Run& run) {
-      return run.min_rank < GetBestRank(run.interval.group);
+      return run.descent.min_rank < GetBestRank(run.interval.group);
     };
     for (size_t index = 0, next = 0; index < runs.size() && !IsBudgetExceeded(); ++index) {
       for (; next < std::min(index + kRunPrefetchDistance, runs.size()); ++next) {
         if (may_improve_group(runs[next])) PrefetchRun(runs[next]);
       }
-      if (may_improve_group(runs[index])) visit(runs[index]);
+      const Run run = runs[index];
+      if (!may_improve_group(run)) continue;
+      const uint64_t start_cost_ns = cost_ns_;
+      visit(run);
+      if (run.descent.is_overhead) overhead_ns_ += cost_ns_ - start_cost_ns;
     }
     runs.clear();
   }
@@ -326,56 +316,95 @@ class TierSearch::Worker {
     for (uint32_t bucket = first_bucket; bucket <= last_bucket; ++bucket) {
       filter.first_offset = bucket == first_bucket ? run.first & filter.offset_mask : 0;
       filter.last_offset = (bucket == last_bucket ? run.last : UINT32_MAX) & filter.offset_mask;
-      ScanOrderedEntries(index_.GetBucketEntries(bucket, bucket + 1), filter, run.interval);
+      SearchBucket(index_.GetBucketEntries(bucket, bucket + 1), filter, run.interval);
     }
   }
 
-  void SearchNodes(const NodeRun& run) {
-    const Range& interval = run.interval;
-    const size_t lightest_count = RangeIndex::GetLightestCount(run.level);
-    for (uint32_t node = run.begin; node < run.end; ++node) {
-      const auto entries = index_.GetNodeEntries(run.level, node);
-      ScanOrderedEntries(entries.first(lightest_count), CreateFilter(interval), interval);
-      // The node's other outgoing links are heavier than all of its lightest ones.
-      if (GetRank(entries[lightest_count - 1]) >= GetBestRank(interval.group)) continue;
-      const auto min_rank = SearchRecords(entries.subspan(lightest_count), interval);
-      if (!min_rank) continue;
-      if (run.level > 1) {
-        node_runs_.push_back(
-            {run.level - 1, kFanOut * node, kFanOut * (node + 1), interval, *min_rank});
-      } else {
-        const int shift = index_.bucket_shift() + RangeIndex::kFanOutBits;
-        AddBucketRun({node << shift, ((node + 1) << shift) - 1, interval, *min_rank});
-      }
+  void SearchBucket(std::span<const RangeIndex::Entry> entries, const EntryFilter& filter,
+                    const Range& interval) {
+    const auto get_offset = [&](RangeIndex::Entry entry) {
+      return entry.rank_and_offset & filter.offset_mask;
+    };
+    const bool is_in_rank_order = entries.size() <= RangeIndex::kMaxRankOrderedBucketSize;
+    if (!is_in_rank_order) {
+      entries = {std::ranges::lower_bound(entries, filter.first_offset, {}, get_offset),
+                 std::ranges::upper_bound(entries, filter.last_offset, {}, get_offset)};
     }
-  }
-
-  // The first record that leaves the interval is the lightest remaining link of the node that does.
-  // If that link is dead or stays within the group, or if the list ends before it, returns a lower
-  // bound on the ranks that a descent can find.
-  std::optional<uint32_t> SearchRecords(std::span<const RangeIndex::Entry> records,
-                                        const Range& interval) {
-    const uint32_t best_rank = GetBestRank(interval.group);
-    for (const RangeIndex::Entry record : records) {
-      cost_ns_ += kNsPerEntry;
-      ++examined_count_;
-      if (GetRank(record) >= best_rank) return std::nullopt;
-      if (interval.ContainsPosition(record.other_position)) continue;
-      return TryAcceptEntry(record, interval) ? std::nullopt : std::optional(GetRank(record));
-    }
-    return GetRank(records.back());
-  }
-
-  // `entries` are in rank order.
-  void ScanOrderedEntries(std::span<const RangeIndex::Entry> entries, const EntryFilter& filter,
-                          const Range& interval) {
-    while (!entries.empty() && GetRank(entries.front()) < GetBestRank(interval.group)) {
+    while (!entries.empty()) {
       const auto part = entries.first(std::min(entries.size(), kEntriesPerMask));
+      if (GetRank(part.front()) >= GetBestRank(interval.group)) {
+        if (is_in_rank_order) return;
+        if (const uint32_t offset = get_offset(part.front()); offset == get_offset(part.back())) {
+          entries = {std::ranges::upper_bound(entries, offset, {}, get_offset), entries.end()};
+          continue;
+        }
+      }
       VisitSelectedEntries(part, filter, [&](RangeIndex::Entry entry) {
         if (GetRank(entry) < GetBestRank(interval.group)) TryAcceptEntry(entry, interval);
       });
       entries = entries.subspan(part.size());
     }
+  }
+
+  void SearchNodes(const NodeRun& run) {
+    const int shift = index_.GetNodeShift(run.level);
+    const int child_bits = shift - index_.GetNodeShift(run.level - 1);
+    // No entry counts whose target is within the interval.
+    EntryFilter filter = CreateFilter(run.interval);
+    if (run.interval.kind != kOutside) {
+      filter.first_position = DivideRoundingUp(run.interval.first, shift) << shift;
+      filter.max_position_distance =
+          ((run.interval.last + 1) >> shift << shift) - 1 - filter.first_position;
+    }
+    for (uint32_t node = run.begin; node < run.end; ++node) {
+      const Descent descent = SearchList(run, node, filter);
+      if (descent.min_rank >= GetBestRank(run.interval.group)) continue;
+      if (run.level > 1) {
+        node_runs_.push_back(
+            {run.level - 1, node << child_bits, (node + 1) << child_bits, run.interval, descent});
+      } else {
+        AddBucketRun({node << shift, ((node + 1) << shift) - 1, run.interval, descent});
+      }
+    }
+  }
+
+  // No descent is needed unless its `min_rank` is below the group's best rank.
+  Descent SearchList(const NodeRun& run, uint32_t node, const EntryFilter& filter) {
+    const auto entries = index_.GetNodeEntries(run.level, node);
+    const Range& interval = run.interval;
+    const uint32_t offset_mask = (1U << index_.GetNodeShift(run.level)) - 1;
+    Descent descent = {UINT32_MAX, run.descent.is_overhead};
+    const auto visit_entry = [&](const RangeIndex::Entry& entry) {
+      const uint32_t rank = GetRank(entry);
+      if (rank >= GetBestRank(interval.group)) return;
+      cost_ns_ += kNsPerCandidate;
+      const uint32_t first = entry.other_position & ~offset_mask;
+      const uint32_t last = entry.other_position | offset_mask;
+      const Coverage coverage = round_.group_ranges.GetCoverage(interval.group, first, last);
+      if ((coverage == Coverage::kInner) != (interval.kind == kOutside)) return;
+      if (TryAcceptEntry(entry, interval)) return;
+      if (!search_.tier_.is_live().IsSet(rank)) {
+        descent.is_overhead = true;
+        if (!run.descent.is_overhead) overhead_ns_ += kNsPerCandidate + kNsPerLookup;
+      }
+      // The entry may hide a link to the same target that is live and leaves the group.
+      const uint32_t next_rank =
+          std::max(rank, index_.GetNextRank(run.level, node, &entry - entries.data()));
+      if (next_rank >= GetBestRank(interval.group)) return;
+      if (coverage == Coverage::kMixed) {
+        mixed_targets_.push_back({interval.group, first, last, next_rank});
+      } else {
+        descent.min_rank = std::min(descent.min_rank, next_rank);
+      }
+    };
+    for (auto rest = entries; !rest.empty();) {
+      if (GetRank(rest.front()) >= GetBestRank(interval.group)) return descent;
+      const auto part = rest.first(std::min(rest.size(), kEntriesPerMask));
+      VisitSelectedEntries(part, filter, visit_entry);
+      rest = rest.subspan(part.size());
+    }
+    descent.min_rank = std::min(descent.min_rank, GetRank(entries.back()));
+    return descent;
   }
 
   template <class Visit>
@@ -431,7 +460,6 @@ class TierSearch::Worker {
   bool TryAcceptCandidate(const Candidate& candidate, uint32_t other_group) {
     const uint32_t rank = candidate.rank;
     if ((other_group == candidate.group) != (candidate.kind == kOutside) ||
-        groups_.states[other_group] == RoundGroups::State::kIsolated ||
         search_.excluded_ranks_.contains(rank) ||
         (candidate.kind == kHasHoles && !HasSiteInGroup(rank, candidate.group))) {
       return false;
@@ -451,14 +479,17 @@ class TierSearch::Worker {
 
   const TierSearch& search_;
   const RangeIndex& index_;
+  Round& round_;
   const RoundGroups& groups_;
   std::span<uint32_t> best_ranks_;
   SearchBudget& budget_;
   uint64_t cost_ns_ = 0;
   uint64_t reported_cost_ns_ = 0;  // The part of `cost_ns_` that `budget_` has.
+  uint64_t overhead_ns_ = 0;       // The part of `cost_ns_` that dead entries caused.
   uint64_t examined_count_ = 0;
   std::vector<NodeRun> node_runs_;
   std::vector<BucketRun> bucket_runs_;
+  std::vector<MixedTarget> mixed_targets_;
   std::array<Candidate, kCandidatesPerBatch + kMaxUnorderedEntryCount> candidates_;
   size_t candidate_count_ = 0;
 };
@@ -469,41 +500,39 @@ TierSearch::TierSearch(const Tier& tier, GroupIntervals& intervals)
 void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t> best_ranks,
                                    SearchBudget& budget) {
   const std::span<const Range> ranges = intervals_.GetSearchedRanges(groups, budget);
-  std::vector<uint32_t> block_counts(groups.roots.size());  // By root: in its long ranges.
-  bool has_large_group = false;
+  Round round{groups, GroupRanges(ranges, groups.roots.size(), index()), best_ranks, budget};
+  // Each whole block is an item of its own, since one range can have all of the work. The blocks
+  // come first, because they tend to have the lightest links.
+  const int shift = index().block_shift();
+  const auto get_whole_blocks = [&](const Range& range) {
+    const uint64_t limit = uint64_t{std::min(range.last, index().GetLastPosition())} + 1;
+    return std::pair<uint32_t, uint32_t>(DivideRoundingUp(range.first, shift), limit >> shift);
+  };
+  std::vector<std::pair<uint32_t, const Range*>> blocks;
   for (const Range& range : ranges) {
-    const uint64_t block_count = range.GetLength() >> index().block_shift();
-    if (block_count == 0 || range.kind == kOutside) continue;
-    has_large_group |= (block_counts[range.group] += block_count) >= kMinBlocksPerLargeGroup;
+    if (range.GetLength() >> shift == 0 || range.kind == kOutside) continue;
+    const auto [begin, end] = get_whole_blocks(range);
+    for (uint32_t block = begin; block < end; ++block) blocks.emplace_back(block, &range);
   }
-  const auto is_large = [&](const Range& range) {
-    return block_counts[range.group] >= kMinBlocksPerLargeGroup && range.kind != kOutside;
-  };
-  // Returns false if the tier has no link for `range`.
-  const auto clip_range = [&](Range& range) {
-    range.last = std::min(range.last, index().GetLastPosition());
-    return range.first <= range.last &&
-           HasLighterLink(std::atomic_ref(best_ranks[range.group]).load(std::memory_order_relaxed));
-  };
-  UninitializedVector<Range> large_ranges;
-  for (Range range : has_large_group ? ranges : ranges.first(0)) {
-    if (is_large(range) && clip_range(range)) large_ranges.push_back(range);
-  }
-  if (!std::ranges::is_sorted(large_ranges, {}, &Range::group)) {
-    RadixSort(large_ranges, [](const Range& range) { return range.group; });
-  }
-  std::vector<std::span<const Range>> large_groups;
-  for (auto begin = large_ranges.begin(); begin != large_ranges.end();) {
-    const auto end = std::ranges::upper_bound(large_ranges, begin->group, {}, &Range::group);
-    large_groups.emplace_back(std::exchange(begin, end), end);
-  }
-  Worker first_worker(*this, groups, best_ranks, budget);
-  first_worker.RunWorkers(large_groups.size(), [&](Worker& worker, size_t index) {
-    worker.SearchLargeGroup(large_groups[index]);
+  Worker(*this, round).RunWorkers(blocks.size(), [&](Worker& worker, size_t index) {
+    const auto [block, range] = blocks[index];
+    worker.SearchRange(block << shift, ((block + 1) << shift) - 1, *range);
   });
-  first_worker.RunWorkers(ranges.size(), [&](Worker& worker, size_t index) {
-    Range range = ranges[index];
-    if (!is_large(range) && clip_range(range)) worker.SearchRange(range.first, range.last, range);
+  Worker(*this, round).RunWorkers(ranges.size(), [&](Worker& worker, size_t index) {
+    const Range& range = ranges[index];
+    if (range.kind == kOutside) return worker.SearchHole(range);
+    const auto [begin, end] = get_whole_blocks(range);
+    if (begin >= end) return worker.SearchRange(range.first, range.last, range);
+    if (range.first < begin << shift) worker.SearchRange(range.first, (begin << shift) - 1, range);
+    if (range.last > (end << shift) - 1) worker.SearchRange(end << shift, range.last, range);
+  });
+  std::vector<MixedTarget> targets = std::move(round.mixed_targets);
+  std::erase_if(targets, [&](const MixedTarget& target) {
+    return target.min_rank >= best_ranks[target.group];
+  });
+  MergeNestedTargets(targets);
+  Worker(*this, round).RunWorkers(targets.size(), [&](Worker& worker, size_t index) {
+    worker.SearchFromOutside(targets[index]);
   });
 }
 

@@ -29,6 +29,7 @@ class TierSearch {
   CrossingLink GetCrossingLink(uint32_t rank) const;
 
  private:
+  struct Round;
   class Worker;
 
   const Tier& tier_;
