@@ -12,7 +12,6 @@ using std::chrono::milliseconds;
 
 TEST(EpochLimitTest, RisesWithTheGraphWhileEpochsAreFast) {
   EpochLimit limit(200'000);
-  EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 200'000);
   limit.RecordEpoch(1000, Duration(0));
   EXPECT_EQ(limit.GetUpdateLimit(1'000'000), 200'000);
   EXPECT_EQ(limit.GetUpdateLimit(5'000'000), 400'000);
@@ -21,6 +20,18 @@ TEST(EpochLimitTest, RisesWithTheGraphWhileEpochsAreFast) {
   EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 600'000);
   limit.RecordEpoch(400'000, milliseconds(5000));
   EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 200'000);
+}
+
+TEST(EpochLimitTest, SmallEpochsLowerItOnlyIfTheyAreSlow) {
+  EpochLimit limit(200'000);
+  limit.RecordEpoch(500, milliseconds(15));
+  limit.RecordEpoch(10'000, milliseconds(150));
+  EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 800'000);
+  limit.RecordEpoch(10'000, milliseconds(2000));
+  EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 200'000);
+  limit.RecordEpoch(100'000, milliseconds(300));
+  limit.RecordEpoch(500, milliseconds(15));
+  EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 500'000);
 }
 
 TEST(EpochHistoryTest, BacklogDisplacesAtMostOneThirdOfTheEpochs) {
