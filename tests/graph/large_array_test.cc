@@ -6,6 +6,8 @@
 #include <array>
 #include <random>
 
+#include "graph/thread_priority.h"
+
 namespace spantree {
 namespace {
 
@@ -39,6 +41,18 @@ TEST(LargeArrayTest, ReusesAdjacentFreedBlocksAtTheirAddresses) {
   std::byte* const merged = allocate_pages(6);
   EXPECT_EQ(merged, start);
   FreeBytes(merged, 6 * kHugePageBytes);
+}
+
+TEST(LargeArrayTest, BackgroundThreadsFillTheReserveAndLeaveItToTheForeground) {
+  ReleaseFreeMemory(/*peak_array_bytes=*/0);
+  GetBackgroundThreadFlag() = true;
+  const LargeArray<std::byte> large_array(128 * kHugePageBytes, Contents::kArbitrary);
+  EXPECT_EQ(GetRetainedArrayBytes(), 4 * kHugePageBytes);
+  const LargeArray<std::byte> background_array(kHugePageBytes, Contents::kArbitrary);
+  EXPECT_EQ(GetRetainedArrayBytes(), 4 * kHugePageBytes);
+  GetBackgroundThreadFlag() = false;
+  const LargeArray<std::byte> foreground_array(kHugePageBytes, Contents::kArbitrary);
+  EXPECT_EQ(GetRetainedArrayBytes(), 3 * kHugePageBytes);
 }
 
 // The arrays are not touched, so they take no memory.

@@ -3,6 +3,7 @@
 #include "cluster/codec/tour_codec.h"
 #include "graph/array_codec.h"
 #include "graph/malloc_arenas.h"
+#include "graph/page_pool.h"
 #include "shard/segment.h"
 
 namespace spantree {
@@ -26,7 +27,11 @@ LabelledStore::LabelledStore(Runtime& runtime, std::vector<Segment> parts, Versi
   if (links_.GetLinkCount() * sizeof(Link) >= kHugePageBytes) {
     runtime_.RunInBackground(
         Lane::kCompute,
-        [] { TrimMallocIfWorthwhile(GetMappedArrayBytes() + GetRetainedArrayBytes()); }, [] {});
+        [] {
+          TrimMallocIfWorthwhile(GetMappedArrayBytes() + GetRetainedArrayBytes() +
+                                 GetBorrowedPageBytes());
+        },
+        [] {});
   }
 }
 
