@@ -29,9 +29,9 @@ std::string ConvertSizeToBytes(const std::string& text) {
 }
 
 void AddCountFlag(CLI::App& group, const std::string& name, uint64_t& count,
-                  const std::string& help) {
+                  const std::string& help, uint64_t min_count = 1) {
   group.add_option(name, count, help)
-      ->check(CLI::Range(uint64_t{1}, kMaxValue).description(""))
+      ->check(CLI::Range(min_count, kMaxValue).description(""))
       ->type_name("COUNT")
       ->capture_default_str();
 }
@@ -92,7 +92,8 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
   AddCountFlag(group, "--cuts-per-merge-member", cluster.cuts_per_merge_member,
                "Slots merge their certificates in sets of one member per this many cuts");
   AddCountFlag(group, "--min-merge-saving", cluster.min_merge_saving_links,
-               "Slots merge their certificates if that saves their cell this many links");
+               "Slots merge their certificates if that saves their cell this many links",
+               /*min_count=*/0);
   AddSizeFlag(group, "--min-broadcast-saving", cluster.min_broadcast_saving_bytes,
               "A cell broadcasts a payload to its shards if that saves it from sending this much");
   AddCountFlag(group, "--min-bulk-batch-updates", cluster.min_bulk_batch_updates,

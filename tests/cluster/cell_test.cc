@@ -129,7 +129,7 @@ TEST_F(CellTest, ReportsTheShardsThatHavePolledWithinOneSecond) {
 
 TEST_F(CellTest, MergeWaitsNeitherForABusyNodeNorForASecondary) {
   node.options.cuts_per_merge_member = 1;
-  node.options.min_merge_saving_links = 1;
+  node.options.min_merge_saving_links = 0;
   node.ReceiveRequest(1, id);
   node.ReceivePoll(0, id);
   node.ReceivePoll(3, id);  // During the attempt, so it remains a recent poller.

@@ -105,7 +105,8 @@ TEST(MergePlanTest, DividesThePrimariesEvenly) {
   const auto& slots = plan.FindMembers(Slot(2, 8), 102)->slots();
   EXPECT_EQ(std::vector<Slot>(slots.begin(), slots.end()), ListOverlappingSlots(Slot(0, 2), 8));
   EXPECT_EQ(plan.FindMembers(Slot(2, 8), 103), nullptr);
-  EXPECT_EQ(plan.EstimateSavedLinks(/*cut_count=*/1000), 5000);
+  EXPECT_EQ(plan.EstimateSavedLinks(/*cut_count=*/1000), 0);
+  EXPECT_EQ(MergePlan(primaries, /*max_member_count=*/8).EstimateSavedLinks(1000), 4000);
   EXPECT_EQ(MergePlan(primaries, /*max_member_count=*/2).FindMembers(Slot(2, 8), 102), nullptr);
 }
 

@@ -19,7 +19,7 @@ uint64_t RunCompetingCoordinators(uint64_t seed) {
       MakeScenarioConfig(MakeSeparateRoles(1, forest_count, random.DrawBetween(3, 6)));
   config.options.max_epoch_updates = random.DrawElement({30, 200'000});
   config.options.cuts_per_merge_member = 1;
-  config.options.min_merge_saving_links = 1;
+  config.options.min_merge_saving_links = 0;
   TestBed bed(seed, config);
   Workload workload(bed.client(), {.max_write_delay = 100ms, .has_analysis_queries = true});
   bed.Start();

@@ -14,7 +14,7 @@ constexpr NodeId kVictim = 5;
 ClusterConfig MakeExchangeConfig() {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 6));
   config.options.cuts_per_merge_member = 1;
-  config.options.min_merge_saving_links = 1;
+  config.options.min_merge_saving_links = 0;
   config.options.min_broadcast_saving_bytes = 1;
   return config;
 }

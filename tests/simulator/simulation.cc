@@ -39,7 +39,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
       random.DrawElement({SearchMode::kAutomatic, SearchMode::kFlatScan, SearchMode::kIndex});
   options.max_epoch_updates = random.DrawElement({1, 30, 200'000});
   options.cuts_per_merge_member = random.DrawElement({1, 1, 1000});
-  options.min_merge_saving_links = 1;
+  options.min_merge_saving_links = 0;
   options.min_broadcast_saving_bytes = random.DrawElement({1, 2 << 20});
   options.checkpoint_interval_updates = random.DrawElement({20, 200, 8'000'000});
   options.checkpoint_interval = random.DrawElement({300ms, 1000ms, 3000ms});

@@ -27,11 +27,13 @@ const wire::MergeMembers* MergePlan::FindMembers(Slot slot, NodeId node) const {
   return nullptr;
 }
 
-// A slot has up to one link per cut, and a merge leaves up to 1.5.
+// A slot has up to one link per cut, and a merge leaves up to 1.5. Its steps take as long as the
+// cell needs for 2.5 links per cut (journal/tree-burst-path.md).
 uint64_t MergePlan::EstimateSavedLinks(uint64_t cut_count) const {
+  constexpr int kBreakEvenMemberCount = 4;
   uint64_t link_count = 0;
   for (const wire::MergeMembers& members : merges_) {
-    link_count += cut_count * members.slots_size() - cut_count * 3 / 2;
+    link_count += cut_count * std::max(members.slots_size() - kBreakEvenMemberCount, 0);
   }
   return link_count;
 }

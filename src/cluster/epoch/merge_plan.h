@@ -22,8 +22,9 @@ class MergePlan {
 
   // Returns null if the replica of `slot` on `node` takes part in no merge.
   const wire::MergeMembers* FindMembers(Slot slot, NodeId node) const;
-  // The most links that the merges keep from the cell. Their round trips wait for the slowest
-  // member, which a hedge cannot shorten, so a small saving is a loss (journal/search-tail.md).
+  // The most links that the merges keep from the cell, less their own cost. They wait for the
+  // slowest member, which a hedge cannot shorten, so a small saving is a loss
+  // (journal/search-tail.md).
   uint64_t EstimateSavedLinks(uint64_t cut_count) const;
 
  private:
