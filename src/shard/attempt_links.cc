@@ -1,6 +1,7 @@
 #include "shard/attempt_links.h"
 
 #include "graph/parallel_algorithms.h"
+#include "graph/radix_sort.h"
 #include "shard/cut_search_result.h"
 
 namespace spantree {
@@ -30,25 +31,18 @@ std::vector<CrossingLink> FindRepricedLinks(std::span<const Tier> tiers,
 
 AttemptLinks::AttemptLinks(std::span<const Tier> tiers, const NetChanges& attempt,
                            const StepFunction& fragments)
-    : tiers_(tiers), changed_indexes_(tiers.size()) {
+    : changed_indexes_(tiers.size()) {
   const std::span<const NetChange> changes = attempt.changes();
   for (const NetChange& change : changes) {
     if (change.tier_index == NetChange::kAbsent || change.change == Change::kNone) continue;
     changed_indexes_[change.tier_index].push_back(change.link_index);
   }
+  for (auto& indexes : changed_indexes_) RadixSort(indexes, [](uint32_t index) { return index; });
   repriced_links_ =
       ConcatenateRanges(changes.size(), kChangesPerTask, [&](size_t begin, size_t end) {
         return FindRepricedLinks(tiers, changes.subspan(begin, end - begin), fragments);
       });
   SortByKey(repriced_links_);
-}
-
-LinkBitmap AttemptLinks::FindUnchangedLinks(size_t tier_index, size_t link_count) const {
-  LinkBitmap is_unchanged = tiers_[tier_index].is_live().CopyPrefix(link_count);
-  for (const uint32_t link_index : changed_indexes_[tier_index]) {
-    if (link_index < link_count) is_unchanged.ClearBit(link_index);
-  }
-  return is_unchanged;
 }
 
 }  // namespace spantree

@@ -48,6 +48,12 @@ class BoruvkaRounds {
     return true;
   }
 
+  void AbsorbIsolatedGroups() {
+    for (uint32_t root = 0; root < round_.states.size(); ++root) {
+      if (round_.states[root] == kIsolated) groups_.UniteSets(root, open_roots_.front());
+    }
+  }
+
  private:
   void UpdateRoots() {
     for (uint32_t fragment = 0; fragment < round_.roots.size(); ++fragment) {
@@ -128,7 +134,9 @@ bool RunBoruvkaRounds(std::span<TierSearch> tiers, std::span<const CrossingLink>
   BoruvkaRounds rounds(extra_links, sizes, groups);
   for (uint64_t size_limit = kFirstSizeLimit; !rounds.IsFinished();
        size_limit = std::min<uint64_t>(kSizeLimitFactor * size_limit, UINT32_MAX)) {
-    if (!rounds.RunRound(size_limit, tiers, selected, budget)) return false;
+    if (rounds.RunRound(size_limit, tiers, selected, budget)) continue;
+    rounds.AbsorbIsolatedGroups();
+    return false;
   }
   return true;
 }

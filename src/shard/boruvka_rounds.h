@@ -11,6 +11,7 @@ namespace spantree {
 // `sizes` has the number of tour positions of each fragment.
 //
 // Returns false if `budget` is exceeded first. The links selected until then belong to that forest.
+// The groups that no link leaves are then united with another, so that a scan need not try to.
 bool RunBoruvkaRounds(std::span<TierSearch> tiers, std::span<const CrossingLink> extra_links,
                       std::span<const uint32_t> sizes, FragmentGroups& groups,
                       std::vector<CrossingLink>& selected, SearchBudget& budget);

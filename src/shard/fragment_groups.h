@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <numeric>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,12 @@ class FragmentGroups {
     uint32_t root = parents_[parents_[fragment]];
     while (parents_[root] != root) root = parents_[root] = parents_[parents_[root]];
     return parents_[fragment] = root;
+  }
+
+  // Makes each parent a root, and returns the parents.
+  std::span<const uint32_t> FindAllRoots() {
+    for (uint32_t fragment = 0; fragment < parents_.size(); ++fragment) FindRoot(fragment);
+    return parents_;
   }
 
   // Returns false if both fragments were already in one set.

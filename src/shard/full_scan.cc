@@ -14,7 +14,7 @@ CutSearchResult ScanAllLinks(std::span<const Tier> tiers, const NetChanges& atte
   for (size_t index = 0; index < tiers.size(); ++index) {
     const Segment& segment = tiers[index].segment();
     input.segments.push_back({segment.links(), segment.labels->data(),
-                              attempt_links.FindUnchangedLinks(index, segment.links().size()),
+                              &tiers[index].is_live(), attempt_links.GetChangedIndexes(index),
                               mappers[index],
                               label_outputs.empty() ? nullptr : label_outputs[index]});
   }

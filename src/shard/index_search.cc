@@ -1,6 +1,7 @@
 #include "shard/index_search.h"
 
 #include <deque>
+#include <map>
 
 #include "graph/parallel_algorithms.h"
 #include "shard/attempt_links.h"
@@ -201,19 +202,21 @@ class IndexSearch {
     SelectByScan(input);
   }
 
-  void AddScannedTier(size_t tier_index, ScanInput& input) const {
+  void AddScannedTier(size_t tier_index, ScanInput& input) {
     AddScannedLinks(tier_index, *tiers_[tier_index].segment().labels, *tier_maps_[tier_index],
                     input);
   }
 
   // `labels` are those of the tier's first links, in the coordinates of `map`.
   void AddScannedLinks(size_t tier_index, std::span<const Label> labels, const StepFunction& map,
-                       ScanInput& input) const {
+                       ScanInput& input) {
     if (labels.empty()) return;
-    input.segments.push_back(
-        {tiers_[tier_index].segment().links().first(labels.size()), labels.data(),
-         attempt_links_.FindUnchangedLinks(tier_index, labels.size()),
-         std::make_shared<const LabelMapper>(GetIdentitySplice(), map, labels.size())});
+    std::shared_ptr<const LabelMapper>& mapper = mappers_[&map];
+    if (!mapper) mapper = std::make_shared<LabelMapper>(GetIdentitySplice(), map, labels.size());
+    const Tier& tier = tiers_[tier_index];
+    input.segments.push_back({tier.segment().links().first(labels.size()), labels.data(),
+                              &tier.is_live(), attempt_links_.GetChangedIndexes(tier_index),
+                              mapper});
   }
 
   // `input` must have all undecided links up to its heaviest one.
@@ -236,6 +239,7 @@ class IndexSearch {
   // By tier: position in its coordinates -> fragment.
   std::vector<const StepFunction*> tier_maps_;
   std::deque<StepFunction> maps_;
+  std::map<const StepFunction*, std::shared_ptr<const LabelMapper>> mappers_;  // By their map.
   bool has_scanned_prefix_ = false;
   CutSearchResult result_;
 };

@@ -14,11 +14,11 @@ namespace spantree {
 class KeyRanges {
  public:
   // `link_count` is the size of all arrays together.
-  explicit KeyRanges(size_t link_count)
+  explicit KeyRanges(size_t link_count, size_t max_stride = kLinksPerThread)
       : link_count_(link_count),
-        stride_(std::clamp(link_count / kMinRangeCount, kMinStride, kMaxStride)) {}
+        stride_(std::clamp(link_count / kMinRangeCount, kMinStride, max_stride)) {}
 
-  // Adds boundaries, so that no range has more than kMaxStride distinct keys of `values`.
+  // Adds boundaries, so that no range has more than `max_stride` distinct keys of `values`.
   template <class Values, class GetValueKey>
   void DivideArray(const Values& values, GetValueKey get_key) {
     const auto previous_count = std::ssize(boundaries_);
@@ -31,7 +31,7 @@ class KeyRanges {
   size_t GetRangeCount() const { return boundaries_.size() + 1; }
   // The compute threads that repay waking them.
   size_t GetThreadCount() const {
-    return std::clamp<size_t>(IndexRanges(link_count_, kMaxStride).size(), 1,
+    return std::clamp<size_t>(IndexRanges(link_count_, kLinksPerThread).size(), 1,
                               GetComputeThreadCount());
   }
 
@@ -49,7 +49,7 @@ class KeyRanges {
  private:
   static constexpr size_t kMinRangeCount = 64;
   static constexpr size_t kMinStride = 64;
-  static constexpr size_t kMaxStride = 1 << 14;
+  static constexpr size_t kLinksPerThread = 1 << 14;
 
   size_t link_count_;
   size_t stride_;

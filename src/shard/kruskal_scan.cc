@@ -1,13 +1,19 @@
 #include "shard/kruskal_scan.h"
 
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "graph/parallel_for.h"
+#include "shard/group_filter.h"
 #include "shard/key_ranges.h"
 
 namespace spantree {
 namespace {
+
+// A task's binary searches for its key range take about as long as filtering 4,000 labels.
+constexpr size_t kMaxLinksPerTask = 1 << 16;
+constexpr size_t kBatchSize = LabelMapper::kBatchSize;
 
 size_t CountLinks(std::span<const ScannedLinks> segments) {
   size_t link_count = 0;
@@ -20,20 +26,55 @@ struct Candidate {
   FragmentPair fragments;
 };
 
+// Calls `visit(index, fragment pair)`, in order, for each of at most kBatchSize `labels` whose
+// fragments have different `parents`, as they are at the start.
+template <class Visit>
+void VisitCrossingLabels(const LabelMapper& mapper, std::span<const Label> labels,
+                         Label* translated, const uint32_t* parents, Visit visit) {
+  std::array<FragmentPair, kBatchSize> pairs;
+  mapper.MapBatch(labels, translated, pairs.data());
+  // A bitmap needs neither a branch nor a store address that depends on the data.
+  for (size_t first = 0; first < labels.size(); first += 64) {
+    uint64_t bits = 0;
+#pragma GCC unroll 4
+    for (size_t index = std::min(first + 64, labels.size()); index > first; --index) {
+      const auto [fragment_a, fragment_b] = pairs[index - 1];
+      bits = 2 * bits + (parents[fragment_a] != parents[fragment_b]);
+    }
+    for (; bits != 0; bits &= bits - 1) {
+      const size_t index = first + std::countr_zero(bits);
+      visit(index, pairs[index]);
+    }
+  }
+}
+
+// A filter cannot save the mapping of labels that are translated.
+bool CanFilterLabels(const ScannedLinks& segment) {
+  return segment.translated_labels == nullptr && segment.mapper->splice().piece_count() == 1;
+}
+
+// The groups after the links of some first tasks, for the threads that run later tasks.
+struct DecidedGroups {
+  FragmentGroups groups;
+  std::vector<std::shared_ptr<const GroupFilter>> filters;  // By segment. Each may be null.
+};
+
 // Each task reads one key range of all segments, and threads take the tasks in increasing order. A
 // thread's private groups contain only unions by lighter links, so a link within one of them is in
 // no minimum spanning forest. The remaining links are the task's candidates.
 //
 // One thread at a time runs Kruskal's algorithm on the candidates of finished tasks, in order.
 // Which redundant candidates it sees depends on the scheduling, but the links that it selects do
-// not.
+// not. From time to time it publishes its groups, with a GroupFilter that spares the later tasks
+// the mapping of most labels.
 class KruskalScan {
  public:
   KruskalScan(const ScanInput& input, FragmentGroups& groups)
       : input_(input),
         writes_labels_(std::ranges::any_of(input.segments, &ScannedLinks::translated_labels)),
-        initial_groups_(groups),
-        ranges_(CountLinks(input.segments)),
+        ranges_(CountLinks(input.segments), kMaxLinksPerTask),
+        decided_(std::make_shared<DecidedGroups>(
+            DecidedGroups{groups, decltype(DecidedGroups::filters)(input.segments.size())})),
         groups_(groups),
         is_connected_(groups.IsConnected()),
         omitted_keys_(input.omitted_links) {
@@ -46,7 +87,7 @@ class KruskalScan {
   }
 
   CutSearchResult FindCertificate() && {
-    RunInParallel(ranges_.GetThreadCount(), [&](size_t) { RunTasks(); });
+    RunInParallel(thread_count_, [&](size_t) { RunTasks(); });
     SelectCandidates();
     return std::move(result_);
   }
@@ -59,17 +100,69 @@ class KruskalScan {
   };
 
   void RunTasks() {
-    if (next_task_index_ >= tasks_.size()) return;
-    FragmentGroups groups = initial_groups_;
+    std::shared_ptr<const DecidedGroups> decided;
+    FragmentGroups groups(0);
     while (writes_labels_ || !is_connected_) {
       const size_t task_index = next_task_index_++;
       if (task_index >= tasks_.size()) return;
-      FindCandidates(task_index, groups);
-      if (const std::unique_lock lock(selection_mutex_, std::try_to_lock); lock) SelectCandidates();
+      if (auto latest = GetDecidedGroups(); latest != decided) {
+        decided = std::move(latest);
+        groups = decided->groups;
+      }
+      FindCandidates(task_index, *decided, groups);
+      if (const std::unique_lock lock(selection_mutex_, std::try_to_lock); lock) {
+        SelectCandidates();
+        if (ShouldPublishGroups()) PublishGroups();
+      }
     }
   }
 
-  void FindCandidates(size_t task_index, FragmentGroups& groups) {
+  std::shared_ptr<const DecidedGroups> GetDecidedGroups() {
+    const std::lock_guard lock(decided_mutex_);
+    return decided_;
+  }
+
+  // Ski rental: once the mapping has cost a few times as much as building new filters and loading
+  // them into the cache of each thread.
+  bool ShouldPublishGroups() const {
+    constexpr size_t kLabelsPerStep = 2;
+    constexpr size_t kCellsPerLabel = 4;
+    if (is_connected_ || groups_.set_count() == published_set_count_) return false;
+    size_t label_count = 0;
+    const LabelMapper* previous_mapper = nullptr;
+    for (const ScannedLinks& segment : input_.segments) {
+      if (std::exchange(previous_mapper, segment.mapper.get()) == segment.mapper.get()) continue;
+      const StepFunction& fragments = segment.mapper->fragments();
+      if (!IsFilterWorthwhile(segment)) continue;
+      label_count += kLabelsPerStep * fragments.steps().size() +
+                     GroupFilter::GetMaxCellCount(fragments) * thread_count_ / kCellsPerLabel;
+    }
+    return label_count > 0 && mapped_count_ > label_count;
+  }
+
+  static bool IsFilterWorthwhile(const ScannedLinks& segment) {
+    return CanFilterLabels(segment) &&
+           segment.links.size() > 4 * GroupFilter::GetMaxCellCount(segment.mapper->fragments());
+  }
+
+  void PublishGroups() {
+    const std::span<const uint32_t> roots = groups_.FindAllRoots();
+    auto decided = std::make_shared<DecidedGroups>(DecidedGroups{groups_});
+    std::map<const LabelMapper*, std::shared_ptr<const GroupFilter>> filters;
+    for (const ScannedLinks& segment : input_.segments) {
+      auto& filter = filters[segment.mapper.get()];
+      if (!filter && IsFilterWorthwhile(segment)) {
+        filter = std::make_shared<GroupFilter>(segment.mapper->fragments(), roots);
+      }
+      decided->filters.push_back(CanFilterLabels(segment) ? filter : nullptr);
+    }
+    published_set_count_ = groups_.set_count();
+    mapped_count_ = 0;
+    const std::lock_guard lock(decided_mutex_);
+    decided_ = std::move(decided);
+  }
+
+  void FindCandidates(size_t task_index, const DecidedGroups& decided, FragmentGroups& groups) {
     std::vector<Candidate> candidates;
     std::vector<size_t> offsets = {0};
     for (const auto links : input_.extra_links) {
@@ -91,7 +184,8 @@ class KruskalScan {
     std::ranges::sort(segment_ranges, {},
                       [](SegmentRange range) { return range.end - range.begin; });
     for (const SegmentRange& range : segment_ranges) {
-      ScanSegment(range, &range == &segment_ranges.back(), groups, candidates);
+      ScanSegment(range, decided.filters[range.segment_index].get(),
+ &range == &segment_ranges.back(), groups, candidates);
       offsets.push_back(candidates.size());
     }
     MergeSortedParts(candidates, std::move(offsets));
@@ -105,21 +199,45 @@ class KruskalScan {
     size_t end;
   };
 
-  void ScanSegment(SegmentRange range, bool unites_groups, FragmentGroups& groups,
-                   std::vector<Candidate>& candidates) const {
+  // `filter` may be null.
+  void ScanSegment(SegmentRange range, const GroupFilter* filter, bool unites_groups,
+                   FragmentGroups& groups, std::vector<Candidate>& candidates) {
     const ScannedLinks& segment = input_.segments[range.segment_index];
-    const Link* links = segment.links.data();
-    segment.mapper->VisitCrossingLinks(
-        segment.labels, segment.translated_labels, range.begin, range.end, groups.parents(),
-        [&](size_t index, FragmentPair pair) {
-          if (!segment.is_candidate.IsSet(index)) return;
-          if (unites_groups
-                  ? groups.UniteSets(pair.fragment_a, pair.fragment_b)
-                  : groups.FindRoot(pair.fragment_a) != groups.FindRoot(pair.fragment_b)) {
-            __builtin_prefetch(&links[index]);
-            candidates.push_back({&links[index], pair});
-          }
-        });
+    const auto excluded_end = segment.excluded_indexes.end();
+    auto excluded = std::ranges::lower_bound(segment.excluded_indexes, range.begin);
+    const auto offer_link = [&](size_t index, FragmentPair pair) {
+      while (excluded != excluded_end && *excluded < index) ++excluded;
+      if (!segment.is_live->IsSet(index) || (excluded != excluded_end && *excluded == index)) return;
+      if (unites_groups ? groups.UniteSets(pair.fragment_a, pair.fragment_b)
+                        : groups.FindRoot(pair.fragment_a) != groups.FindRoot(pair.fragment_b)) {
+        __builtin_prefetch(&segment.links[index]);
+        candidates.push_back({&segment.links[index], pair});
+      }
+    };
+    std::array<Label, kBatchSize> labels;
+    std::array<uint32_t, kBatchSize> indexes;
+    size_t mapped_count = 0;
+    for (size_t begin = range.begin; begin < range.end; begin += kBatchSize) {
+      const std::span batch(segment.labels + begin, std::min(kBatchSize, range.end - begin));
+      if (filter == nullptr) {
+        Label* const output = segment.translated_labels;
+        VisitCrossingLabels(
+            *segment.mapper, batch, output != nullptr ? output + begin : labels.data(),
+            groups.parents(),
+            [&](size_t index, FragmentPair pair) { offer_link(begin + index, pair); });
+        mapped_count += batch.size();
+        continue;
+      }
+      const size_t count = filter->SelectLabels(batch, indexes.data());
+      for (size_t index = 0; index < count; ++index) labels[index] = batch[indexes[index]];
+      VisitCrossingLabels(
+          *segment.mapper, {labels.data(), count}, labels.data(), groups.parents(),
+          [&](size_t index, FragmentPair pair) { offer_link(begin + indexes[index], pair); });
+      mapped_count += count;
+      // The filter then costs more than it saves. The next task tries it again.
+      if (2 * count > batch.size()) filter = nullptr;
+    }
+    if (IsFilterWorthwhile(segment)) mapped_count_ += mapped_count;
   }
 
   void SelectCandidates() {
@@ -140,16 +258,21 @@ class KruskalScan {
 
   const ScanInput& input_;
   bool writes_labels_;
-  FragmentGroups initial_groups_;
   KeyRanges ranges_;
+  size_t thread_count_ = ranges_.GetThreadCount();
   std::vector<Task> tasks_;
   std::atomic<size_t> next_task_index_ = 0;
+  // Since the last publication, of the labels that a filter could have discarded.
+  std::atomic<size_t> mapped_count_ = 0;
+  std::mutex decided_mutex_;
+  std::shared_ptr<const DecidedGroups> decided_;  // Guarded by `decided_mutex_`.
 
   // Guards the members below. Any thread may read `is_connected_`.
   std::mutex selection_mutex_;
   size_t decided_task_count_ = 0;
   FragmentGroups& groups_;
   std::atomic<bool> is_connected_;
+  size_t published_set_count_ = 0;
   DearerKeys omitted_keys_;
   CutSearchResult result_;
 };

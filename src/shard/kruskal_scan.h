@@ -13,7 +13,8 @@ namespace spantree {
 struct ScannedLinks {
   std::span<const Link> links;
   const Label* labels;
-  LinkBitmap is_candidate;
+  const LinkBitmap* is_live;
+  std::span<const uint32_t> excluded_indexes;  // Increasing. These live links are ignored too.
   std::shared_ptr<const LabelMapper> mapper;
   Label* translated_labels = nullptr;  // Unless it is null, it receives all translated labels.
 };

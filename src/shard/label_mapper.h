@@ -35,41 +35,13 @@ class LabelMapper {
   LabelMapper& operator=(const LabelMapper&) = delete;
 
   const Splice& splice() const { return *splice_; }
+  const StepFunction& fragments() const { return fragments_; }
 
   // Writes one element to both outputs for each of at most kBatchSize `labels`. `translated` may be
   // labels.data().
   void MapBatch(std::span<const Label> labels, Label* translated, FragmentPair* fragments) const;
   // Takes any number of `labels`.
   void TranslateLabels(std::span<const Label> labels, Label* translated) const;
-
-  // Calls `visit(index, fragment pair)`, in order, for each of labels[begin, end) whose fragments
-  // have different `groups`. `visit` may change `groups`; a batch sees their earlier values. Unless
-  // `translated` is null, it receives the translation of each label at the label's index.
-  template <class Visit>
-  void VisitCrossingLinks(const Label* labels, Label* translated, size_t begin, size_t end,
-                          const uint32_t* groups, Visit visit) const {
-    std::array<Label, kBatchSize> unused_labels;
-    std::array<FragmentPair, kBatchSize> pairs;
-    for (; begin < end; begin += kBatchSize) {
-      const size_t count = std::min(kBatchSize, end - begin);
-      MapBatch({labels + begin, count},
-               translated != nullptr ? translated + begin : unused_labels.data(), pairs.data());
-      // A bitmap needs neither a branch nor a store address that depends on the data.
-      for (size_t first = 0; first < count; first += 64) {
-        uint64_t bits = 0;
-        const size_t word_end = std::min(first + 64, count);
-#pragma GCC unroll 4
-        for (size_t index = word_end; index > first; --index) {
-          const auto [fragment_a, fragment_b] = pairs[index - 1];
-          bits = 2 * bits + (groups[fragment_a] != groups[fragment_b]);
-        }
-        for (; bits != 0; bits &= bits - 1) {
-          const size_t index = first + std::countr_zero(bits);
-          visit(begin + index, pairs[index]);
-        }
-      }
-    }
-  }
 
  private:
   void FillBuckets(uint32_t first_position, uint32_t last_position);
