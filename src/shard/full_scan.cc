@@ -13,9 +13,8 @@ CutSearchResult ScanAllLinks(std::span<const Tier> tiers, const NetChanges& atte
                   .omitted_links = fragments.dearer_links};
   for (size_t index = 0; index < tiers.size(); ++index) {
     const Segment& segment = tiers[index].segment();
-    input.segments.push_back({segment.links(), segment.labels->data(),
-                              &tiers[index].is_live(), attempt_links.GetChangedIndexes(index),
-                              mappers[index],
+    input.segments.push_back({segment.links(), segment.labels->data(), &tiers[index].is_live(),
+                              attempt_links.GetChangedIndexes(index), mappers[index],
                               label_outputs.empty() ? nullptr : label_outputs[index]});
   }
   FragmentGroups groups(fragments.count);

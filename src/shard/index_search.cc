@@ -90,8 +90,6 @@ class IndexSearch {
         (budget_.IsUnlimited() || kMapNsPerStep * estimate_step_count() < compose_ns);
     StepFunction result =
         uses_inverse ? tier.inverse()->MapFragments(map, sizes_) : ComposeAfterSplice(splice, map);
-    const uint64_t cost_ns = uses_inverse ? kMapNsPerStep * result.steps().size() : compose_ns;
-    budget_.AddCost(cost_ns);
     AddOverhead(kMapNsPerStep, result);
     return result;
   }
@@ -131,7 +129,6 @@ class IndexSearch {
                       *tier_maps_[std::max(index, tier_index)], input);
     }
     SelectByScan(input);
-    budget_.AddCost(kScanNsPerLink * result_.examined_count);
     has_scanned_prefix_ = true;
   }
 

@@ -12,7 +12,7 @@ namespace spantree {
 // False if a large tier lacks a range index, or if the input sizes alone exceed `budget_ns`.
 bool CanSearchIndex(std::span<const Tier> tiers, const Fragments& fragments, uint64_t budget_ns);
 
-// Once its estimated CPU time exceeds `budget_ns`, it finishes with a scan of all tiers. With
+// Once the estimated CPU time in the indexes exceeds `budget_ns`, it finishes with a scan. With
 // SearchBudget::kUnlimitedNs, it uses every index that the tiers have, however small.
 CutSearchResult SearchIndex(std::span<const Tier> tiers, const NetChanges& attempt,
                             const Fragments& fragments, uint64_t budget_ns);

@@ -9,7 +9,8 @@ using Step = StepFunction::Step;
 
 // The work of a step equals that of this many pieces, most of which are skipped by their zones.
 constexpr size_t kWorkPerStep = 32;
-constexpr size_t kWorkPerTask = 1 << 18;
+// About 50 us, unless the zones skip nearly all pieces.
+constexpr size_t kWorkPerTask = 1 << 15;
 constexpr size_t kZonesPerBatch = 128;
 constexpr size_t kZonePrefetchDistance = 6;
 

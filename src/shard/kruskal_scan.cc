@@ -185,7 +185,7 @@ class KruskalScan {
                       [](SegmentRange range) { return range.end - range.begin; });
     for (const SegmentRange& range : segment_ranges) {
       ScanSegment(range, decided.filters[range.segment_index].get(),
- &range == &segment_ranges.back(), groups, candidates);
+                  &range == &segment_ranges.back(), groups, candidates);
       offsets.push_back(candidates.size());
     }
     MergeSortedParts(candidates, std::move(offsets));
@@ -207,7 +207,8 @@ class KruskalScan {
     auto excluded = std::ranges::lower_bound(segment.excluded_indexes, range.begin);
     const auto offer_link = [&](size_t index, FragmentPair pair) {
       while (excluded != excluded_end && *excluded < index) ++excluded;
-      if (!segment.is_live->IsSet(index) || (excluded != excluded_end && *excluded == index)) return;
+      if (!segment.is_live->IsSet(index) || (excluded != excluded_end && *excluded == index))
+        return;
       if (unites_groups ? groups.UniteSets(pair.fragment_a, pair.fragment_b)
                         : groups.FindRoot(pair.fragment_a) != groups.FindRoot(pair.fragment_b)) {
         __builtin_prefetch(&segment.links[index]);

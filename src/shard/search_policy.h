@@ -20,13 +20,18 @@ class SearchPolicy {
  public:
   void RecordElapsedTime(std::chrono::microseconds duration);
   void RecordSplice(uint64_t piece_count, uint64_t link_count);
-  void RecordAbandonedIndexSearch();
+  // `has_exceeded_budget` is that of a search with the budget of GetIndexBudgetNs.
+  void RecordIndexSearch(bool has_exceeded_budget);
   // `is_prefix_effective` is that of the CutSearchResult.
   void RecordSearch(std::optional<bool> is_prefix_effective);
   // The lightest links may have changed.
   void RecordRebuild() { ineffective_prefix_count_ = 0; }
   void RecordFullScan() { splices_since_scan_ = 0; }
 
+  // The estimated CPU time after which an index search finishes with a scan: about the wall time of
+  // that scan. After abandoned searches, most get only enough for the small fragments, whose unions
+  // also shorten the scan.
+  uint64_t GetIndexBudgetNs(SearchMode mode, uint64_t link_count) const;
   uint64_t mean_piece_count() const { return mean_piece_count_; }
   bool IsEager() const { return is_eager_; }
   // Whether a full scan relabelled in the previous epoch. False in a replica that does not search.
@@ -48,9 +53,9 @@ class SearchPolicy {
   uint64_t splices_since_scan_ = 2;
   // Multiplies the estimated cost of being lazy. Abandoned searches raise it, and it decays to 1.
   double lazy_cost_factor_ = 1;
+  // Exponential backoff, in searches with a reduced budget.
+  int backoff_length_ = 0;
+  int remaining_backoff_count_ = 0;
 };
-
-// The estimated CPU time after which an index search finishes with a scan.
-uint64_t GetIndexBudgetNs(SearchMode mode, uint64_t link_count);
 
 }  // namespace spantree

@@ -49,7 +49,7 @@ TEST(SearchPolicyTest, AbandonedSearchesMakeSmallSplicesEager) {
   SearchPolicy searching_policy;
   SearchPolicy standby_policy;
   for (int epoch = 0; epoch < 60; ++epoch) {
-    searching_policy.RecordAbandonedIndexSearch();
+    searching_policy.RecordIndexSearch(/*has_exceeded_budget=*/true);
     searching_policy.RecordSplice(50, kLinkCount);
     standby_policy.RecordSplice(50, kLinkCount);
   }
@@ -57,6 +57,28 @@ TEST(SearchPolicyTest, AbandonedSearchesMakeSmallSplicesEager) {
   EXPECT_FALSE(standby_policy.IsEager());
   for (int epoch = 0; epoch < 1000; ++epoch) searching_policy.RecordSplice(50, kLinkCount);
   EXPECT_FALSE(searching_policy.IsEager());
+}
+
+TEST(SearchPolicyTest, BacksOffAfterAbandonedSearchesAndReturns) {
+  constexpr uint64_t kLinkCount = 40'000'000;
+  SearchPolicy policy;
+  const uint64_t full_budget_ns = policy.GetIndexBudgetNs(SearchMode::kAutomatic, kLinkCount);
+  // Returns the number of searches with the full budget.
+  const auto run_searches = [&](int search_count, uint64_t index_cost_ns) {
+    int full_count = 0;
+    for (int search = 0; search < search_count; ++search) {
+      const uint64_t budget_ns = policy.GetIndexBudgetNs(SearchMode::kAutomatic, kLinkCount);
+      full_count += budget_ns == full_budget_ns ? 1 : 0;
+      policy.RecordIndexSearch(index_cost_ns > budget_ns);
+    }
+    return full_count;
+  };
+  EXPECT_LE(run_searches(200, 2 * full_budget_ns), 20);
+  EXPECT_GE(run_searches(20, full_budget_ns), 1);
+  EXPECT_EQ(run_searches(20, full_budget_ns), 20);
+  // A single abandoned search reduces only the next budget.
+  run_searches(1, 2 * full_budget_ns);
+  EXPECT_EQ(run_searches(20, full_budget_ns), 19);
 }
 
 TEST(SearchPolicyTest, SmallEpochsKeepTheIndexOnManyThreads) {

@@ -184,6 +184,30 @@ TEST_P(IndexSearchTest, BudgetBoundsTheWorkWhereNoListHelps) {
   EXPECT_FALSE(standby_policy.IsEager());
 }
 
+// Fragment 2 has no link, so only the index can tell that the scan need not look for one.
+TEST(AbandonedSearchTest, ScanEndsOnceOnlyIsolatedGroupsRemain) {
+  constexpr uint32_t kLinkCount = 400'000;
+  constexpr uint32_t kHalf = kTourLength / 2;
+  std::mt19937_64 random(1);
+  std::vector<Link> links(kLinkCount);
+  std::vector<SegmentEntry> entries;
+  for (uint32_t id = 0; id < kLinkCount; ++id) {
+    links[id] = {LinkId(id), SiteId(0), SiteId(1), Cost::FromKey(id)};
+    entries.push_back(
+        {&links[id], {TourPosition(random() % kTourLength), TourPosition(random() % kTourLength)}});
+  }
+  std::array tiers = {Tier(GetIdentitySplice(), SortIntoSegment(entries))};
+  tiers[0].BuildRangeIndex();
+  tiers[0].RemoveLinks(0, kLinkCount / 4);
+  const Fragments fragments = {StepFunction({{0, 0}, {kHalf, 1}, {kTourLength, 2}}), 3,
+                               kTourLength + 1};
+  const NetChanges attempt(tiers, {});
+  const CutSearchResult result = SearchIndex(tiers, attempt, fragments, /*budget_ns=*/10'000);
+  EXPECT_TRUE(result.has_exceeded_budget);
+  EXPECT_EQ(result.certificate, ScanAllLinks(tiers, attempt, fragments).certificate);
+  EXPECT_LT(result.examined_count, kLinkCount / 2);
+}
+
 // The fragment covers the block of one site, and only a part of the other site's block.
 TEST(BlockMatrixTest, FindsALinkIntoTheRestOfAPartlyCoveredBlock) {
   const Fragments cut = {StepFunction({{0, 0}, {10'001, 1}, {30'001, 0}}), 2, kTourLength};
