@@ -8,21 +8,24 @@ namespace {
 // A step's start makes at most one cell useless.
 constexpr size_t kCellsPerStep = 128;
 constexpr size_t kMaxCellCount = 1 << 18;
+constexpr size_t kMinLabelsPerCell = 8;
+constexpr size_t kMinLabelsPerStep = 64;
 constexpr size_t kLabelsPerWord = 64;
 // In labels. The hardware's prefetcher stops at page boundaries, and competes with the table reads.
 constexpr size_t kLabelPrefetchDistance = 512;
 
 }  // namespace
 
-size_t GroupFilter::GetMaxCellCount(const StepFunction& fragments) {
-  return std::min(kCellsPerStep * fragments.steps().size(), kMaxCellCount);
+size_t GroupFilter::ChooseCellCount(const StepFunction& fragments, size_t label_count) {
+  const size_t step_count = fragments.steps().size();
+  if (label_count < kMinLabelsPerStep * step_count) return 0;
+  return std::min({kCellsPerStep * step_count, label_count / kMinLabelsPerCell, kMaxCellCount});
 }
 
-GroupFilter::GroupFilter(const StepFunction& fragments, std::span<const uint32_t> roots) {
+GroupFilter::GroupFilter(const StepFunction& fragments, std::span<const uint32_t> roots,
+                         size_t max_cell_count) {
   const auto steps = fragments.steps();
-  while ((steps.back().start >> cell_shift_) + size_t{2} > GetMaxCellCount(fragments)) {
-    ++cell_shift_;
-  }
+  while ((steps.back().start >> cell_shift_) + size_t{2} > max_cell_count) ++cell_shift_;
   cell_groups_.resize((steps.back().start >> cell_shift_) + 2);
   std::vector<uint16_t> numbers(roots.size());  // By root.
   uint16_t last_number = 0;

@@ -14,10 +14,12 @@ namespace spantree {
 class GroupFilter {
  public:
   // `fragments` is in the coordinates of the labels, and `roots` has the group of each fragment.
-  GroupFilter(const StepFunction& fragments, std::span<const uint32_t> roots);
+  // `max_cell_count` is at least 4.
+  GroupFilter(const StepFunction& fragments, std::span<const uint32_t> roots,
+              size_t max_cell_count);
 
-  // An upper bound on the size of the table for `fragments`.
-  static size_t GetMaxCellCount(const StepFunction& fragments);
+  // Returns 0 if a filter would not repay its construction on `label_count` labels.
+  static size_t ChooseCellCount(const StepFunction& fragments, size_t label_count);
 
   // Writes, in order, the indexes of `labels` that may join two groups, and returns their number.
   size_t SelectLabels(std::span<const Label> labels, uint32_t* indexes) const;

@@ -1,7 +1,6 @@
 #include "shard/kruskal_scan.h"
 
 #include <atomic>
-#include <map>
 #include <mutex>
 
 #include "graph/parallel_for.h"
@@ -48,9 +47,29 @@ void VisitCrossingLabels(const LabelMapper& mapper, std::span<const Label> label
   }
 }
 
-// A filter cannot save the mapping of labels that are translated.
-bool CanFilterLabels(const ScannedLinks& segment) {
-  return segment.translated_labels == nullptr && segment.mapper->splice().piece_count() == 1;
+// The segments that can share a GroupFilter.
+struct FilterInput {
+  const StepFunction* fragments;
+  std::vector<size_t> segment_indexes;
+  size_t label_count = 0;
+
+  size_t GetCellCount() const { return GroupFilter::ChooseCellCount(*fragments, label_count); }
+};
+
+std::vector<FilterInput> ChooseFilterInputs(std::span<const ScannedLinks> segments) {
+  std::vector<FilterInput> inputs;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    const ScannedLinks& segment = segments[index];
+    // A filter cannot save the mapping of labels that are translated.
+    if (segment.translated_labels != nullptr || segment.mapper->splice().piece_count() > 1)
+      continue;
+    const StepFunction* fragments = &segment.mapper->fragments();
+    if (inputs.empty() || inputs.back().fragments != fragments) inputs.push_back({fragments});
+    inputs.back().segment_indexes.push_back(index);
+    inputs.back().label_count += segment.links.size();
+  }
+  std::erase_if(inputs, [](const FilterInput& input) { return input.GetCellCount() == 0; });
+  return inputs;
 }
 
 // The groups after the links of some first tasks, for the threads that run later tasks.
@@ -73,8 +92,7 @@ class KruskalScan {
       : input_(input),
         writes_labels_(std::ranges::any_of(input.segments, &ScannedLinks::translated_labels)),
         ranges_(CountLinks(input.segments), kMaxLinksPerTask),
-        decided_(std::make_shared<DecidedGroups>(
-            DecidedGroups{groups, decltype(DecidedGroups::filters)(input.segments.size())})),
+        filter_inputs_(ChooseFilterInputs(input.segments)),
         groups_(groups),
         is_connected_(groups.IsConnected()),
         omitted_keys_(input.omitted_links) {
@@ -87,6 +105,7 @@ class KruskalScan {
   }
 
   CutSearchResult FindCertificate() && {
+    PublishGroups();
     RunInParallel(thread_count_, [&](size_t) { RunTasks(); });
     SelectCandidates();
     return std::move(result_);
@@ -122,39 +141,30 @@ class KruskalScan {
     return decided_;
   }
 
-  // Ski rental: once the mapping has cost a few times as much as building new filters and loading
+  // Ski rental: once the mapping has cost about twice as much as building new filters and loading
   // them into the cache of each thread.
   bool ShouldPublishGroups() const {
     constexpr size_t kLabelsPerStep = 2;
-    constexpr size_t kCellsPerLabel = 4;
-    if (is_connected_ || groups_.set_count() == published_set_count_) return false;
-    size_t label_count = 0;
-    const LabelMapper* previous_mapper = nullptr;
-    for (const ScannedLinks& segment : input_.segments) {
-      if (std::exchange(previous_mapper, segment.mapper.get()) == segment.mapper.get()) continue;
-      const StepFunction& fragments = segment.mapper->fragments();
-      if (!IsFilterWorthwhile(segment)) continue;
-      label_count += kLabelsPerStep * fragments.steps().size() +
-                     GroupFilter::GetMaxCellCount(fragments) * thread_count_ / kCellsPerLabel;
+    constexpr size_t kCellsPerLabel = 8;
+    if (filter_inputs_.empty() || is_connected_ || groups_.set_count() == published_set_count_) {
+      return false;
     }
-    return label_count > 0 && mapped_count_ > label_count;
-  }
-
-  static bool IsFilterWorthwhile(const ScannedLinks& segment) {
-    return CanFilterLabels(segment) &&
-           segment.links.size() > 4 * GroupFilter::GetMaxCellCount(segment.mapper->fragments());
+    size_t label_count = 0;
+    for (const FilterInput& input : filter_inputs_) {
+      label_count += kLabelsPerStep * input.fragments->steps().size() +
+                     input.GetCellCount() * thread_count_ / kCellsPerLabel;
+    }
+    return mapped_count_ > label_count;
   }
 
   void PublishGroups() {
     const std::span<const uint32_t> roots = groups_.FindAllRoots();
     auto decided = std::make_shared<DecidedGroups>(DecidedGroups{groups_});
-    std::map<const LabelMapper*, std::shared_ptr<const GroupFilter>> filters;
-    for (const ScannedLinks& segment : input_.segments) {
-      auto& filter = filters[segment.mapper.get()];
-      if (!filter && IsFilterWorthwhile(segment)) {
-        filter = std::make_shared<GroupFilter>(segment.mapper->fragments(), roots);
-      }
-      decided->filters.push_back(CanFilterLabels(segment) ? filter : nullptr);
+    decided->filters.resize(input_.segments.size());
+    for (const FilterInput& input : filter_inputs_) {
+      const auto filter =
+          std::make_shared<const GroupFilter>(*input.fragments, roots, input.GetCellCount());
+      for (const size_t index : input.segment_indexes) decided->filters[index] = filter;
     }
     published_set_count_ = groups_.set_count();
     mapped_count_ = 0;
@@ -217,6 +227,7 @@ class KruskalScan {
     };
     std::array<Label, kBatchSize> labels;
     std::array<uint32_t, kBatchSize> indexes;
+    const bool has_filter = filter != nullptr;
     size_t mapped_count = 0;
     for (size_t begin = range.begin; begin < range.end; begin += kBatchSize) {
       const std::span batch(segment.labels + begin, std::min(kBatchSize, range.end - begin));
@@ -238,7 +249,7 @@ class KruskalScan {
       // The filter then costs more than it saves. The next task tries it again.
       if (2 * count > batch.size()) filter = nullptr;
     }
-    if (IsFilterWorthwhile(segment)) mapped_count_ += mapped_count;
+    if (has_filter) mapped_count_ += mapped_count;
   }
 
   void SelectCandidates() {
@@ -261,6 +272,7 @@ class KruskalScan {
   bool writes_labels_;
   KeyRanges ranges_;
   size_t thread_count_ = ranges_.GetThreadCount();
+  std::vector<FilterInput> filter_inputs_;
   std::vector<Task> tasks_;
   std::atomic<size_t> next_task_index_ = 0;
   // Since the last publication, of the labels that a filter could have discarded.

@@ -19,7 +19,7 @@ constexpr uint64_t kBackoffBudgetDivisor = 3;
 constexpr uint64_t kFullScanSetupNs = 50'000;
 constexpr uint64_t kMappedNsPerLink = 4;
 constexpr uint64_t kFilteredNsPerLink = 2;
-// A scan maps about this many labels before it has a GroupFilter.
+// A scan maps about this many labels despite its GroupFilter.
 constexpr uint64_t kUnfilteredLinkCount = 500'000;
 // The full scan gains up to this factor more from the compute threads than an index search does.
 constexpr size_t kMaxFullScanSpeedup = 2;

@@ -26,7 +26,8 @@ StepFunction DrawFragments(std::mt19937_64& random, uint32_t tour_length, size_t
 size_t CheckFilter(const StepFunction& fragments, std::span<const uint32_t> roots,
                    std::span<const Label> labels) {
   std::vector<uint32_t> indexes(labels.size());
-  indexes.resize(GroupFilter(fragments, roots).SelectLabels(labels, indexes.data()));
+  const GroupFilter filter(fragments, roots, GroupFilter::ChooseCellCount(fragments, UINT32_MAX));
+  indexes.resize(filter.SelectLabels(labels, indexes.data()));
   EXPECT_EQ(std::ranges::adjacent_find(indexes, std::greater_equal()), indexes.end());
   for (uint32_t index = 0; index < labels.size() && !testing::Test::HasFailure(); ++index) {
     const auto [position_a, position_b] = labels[index];
