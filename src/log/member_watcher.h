@@ -26,7 +26,7 @@ class MemberWatcher {
     return watches_.contains(node) && !watches_.at(node).HasFailed() && monitor_.IsReachable(node);
   }
 
-  void HandleTick(Raft& raft) {
+  void HandleTick(Raft& raft, TimePoint now) {
     std::erase_if(watches_, [&](const auto& entry) {
       return raft.IsLeader() ? !IsVoter(raft.GetMembers(), entry.first)
                              : raft.leader() != entry.first;
@@ -40,23 +40,23 @@ class MemberWatcher {
       for (const NodeId voter : voters) raft.TransferLeadership(voter);
       has_led_without_relays_ = !raft.IsTransferringLeadership();
     }
-    slow_tick_count_ =
-        raft.IsLeader() && monitor_.IsSlow(*raft.leader()) ? slow_tick_count_ + 1 : 0;
-    if (slow_tick_count_ <= kMaxSlowTickCount) return;
+    if (!raft.IsLeader() || !monitor_.IsSlow(*raft.leader())) return slow_start_time_.reset();
+    if (!slow_start_time_) slow_start_time_ = now;
+    if (now - *slow_start_time_ < kSlowLeaderTimeout) return;
     for (const NodeId voter : voters) {
       if (!monitor_.IsSlow(voter)) raft.TransferLeadership(voter);
     }
   }
 
  private:
-  // By then the successor has had a report reply, so its controller continues with the slow nodes.
-  static constexpr int kMaxSlowTickCount = 10;
+  // Unlike the move of another job, a transfer delays writes. So it awaits a slowdown that lasts.
+  static constexpr Duration kSlowLeaderTimeout = std::chrono::seconds(5);
 
   FailureMonitor& monitor_;
   std::map<NodeId, NodeWatch> watches_;
   // A leader that was elected through relays stays, so the leadership cannot cycle.
   bool has_led_without_relays_ = false;
-  int slow_tick_count_ = 0;
+  std::optional<TimePoint> slow_start_time_;  // Since when this member has been a slow leader.
 };
 
 }  // namespace spantree

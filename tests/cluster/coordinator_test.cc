@@ -61,7 +61,8 @@ TEST(CoordinatorTest, HedgesLaterWhileHedgesOvertakeNoPrimary) {
     }
     return hedge_count;
   };
-  EXPECT_EQ(run_epochs(30), 8);
+  // After eight of them, about one epoch in twelve tries a shorter delay.
+  EXPECT_EQ(run_epochs(30), 10);
 
   node.AddWrite();
   node.ReceiveCellResult(2, node.MakeId(++version), {1, 2, 3});
@@ -69,7 +70,7 @@ TEST(CoordinatorTest, HedgesLaterWhileHedgesOvertakeNoPrimary) {
   node.ReceiveCellResult(2, node.MakeId(version), {0}, /*is_from_secondary=*/true);
   node.ApplyDelta();
   node.PublishDelta();
-  EXPECT_EQ(run_epochs(30), 3);
+  EXPECT_EQ(run_epochs(30), 5);
 }
 
 TEST(CoordinatorTest, RetriesItsCommitAndStartsTheNextAttemptOnlyAfterIt) {

@@ -11,6 +11,7 @@ using std::chrono_literals::operator""us;
 
 constexpr NodeId kNodeCount = 12;
 constexpr NodeId kGateway = 8;
+constexpr Duration kDetectionTime = 8000ms;
 
 class SlowNodeTest : public testing::Test {
  protected:
@@ -59,7 +60,7 @@ class SlowNodeTest : public testing::Test {
     const uint64_t revision = scenario.cluster().GetPlacement().revision();
     const Duration normal_lag = RunLoad(4000ms);
     SetSlowdown(node, 3);
-    RunLoad(4000ms);
+    RunLoad(kDetectionTime);
     EXPECT_LE(RunLoad(4000ms) / 1us, normal_lag * 5 / 4 / 1us);
     EXPECT_EQ(slow_node_history, (std::vector<std::set<NodeId>>{{}, {node}}));
     EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
@@ -89,7 +90,7 @@ TEST_F(SlowNodeTest, Leader) {
   EXPECT_NE(scenario.monitor().status().leader, leader);
 }
 
-TEST_F(SlowNodeTest, NodesKeepTheirJobsOnlyOnceTheyHaveRecovered) {
+TEST_F(SlowNodeTest, NodesRegainTheirJobsOnlyOnceTheyHaveRecovered) {
   const NodeId coordinator = GetCoordinator();
   const std::set<NodeId> nodes = {kGateway - 1, coordinator};
   for (const NodeId node : nodes) SetSlowdown(node, 3);
@@ -100,6 +101,36 @@ TEST_F(SlowNodeTest, NodesKeepTheirJobsOnlyOnceTheyHaveRecovered) {
   RunLoad(14'000ms);
   EXPECT_THAT(slow_nodes, testing::IsEmpty());
   EXPECT_EQ(GetCoordinator(), coordinator);
+}
+
+TEST_F(SlowNodeTest, LocalReadsAvoidTheLateViewOfTheirOwnNode) {
+  constexpr NodeId kForest = kNodeCount - 1;
+  SetSlowdown(kForest, 3);
+  RunLoad(kDetectionTime);
+  // The replica now falls behind, but keeps its read lease for more than a second.
+  SetSlowdown(kForest, 30);
+  CheckedClient& client = scenario.client();
+  std::optional<Version> read_version;
+  Version acknowledged_version;
+  // Any replica publishes an epoch shortly after its acknowledgement.
+  scenario.world().Schedule(700ms, [&] { acknowledged_version = client.floor(); });
+  scenario.world().Schedule(800ms, [&] {
+    client.AnswerQueries(
+        kForest, {TotalQuery{}}, Version(0),
+        [&](const Result<QueryResults>& results) { read_version = results->version; });
+  });
+  RunLoad(1000ms);
+  EXPECT_GE(read_version, acknowledged_version);
+}
+
+TEST_F(SlowNodeTest, BriefSlowdownDoesNotMoveTheLeader) {
+  const NodeId leader = scenario.monitor().status().leader;
+  SetSlowdown(leader, 3);
+  while (slow_nodes.empty()) RunLoad(200ms);
+  SetSlowdown(leader, 1);
+  RunLoad(5000ms);
+  EXPECT_THAT(slow_nodes, testing::IsEmpty());
+  EXPECT_EQ(scenario.monitor().status().leader, leader);
 }
 
 TEST_F(SlowNodeTest, PausesAndAGeneralSlowdownMakeNoNodeSlow) {

@@ -16,22 +16,25 @@ struct Limit {
 
 // Timers on a busy machine are often late by a few milliseconds, without a cause that lasts.
 constexpr Limit kTimerLimit = {4, 10ms};
-constexpr Limit kComputationLimit = {1.75, 3ms};
+constexpr Limit kComputationLimit = {1.5, 3ms};
 // A slow node recovers only below this share of the permitted excess.
 constexpr double kRecoveryShare = 0.5;
-// Avoiding a healthy node costs little, while waiting for a slow one delays every epoch.
-constexpr Duration kSlowdownTimeout = 750ms;
-constexpr Duration kRecoveryTimeout = 10'000ms;
+// From this excess duration on, a node is slow.
+constexpr Duration kMinExcessDuration = 1000ms;
+// A node that has been slow for long recovers only after this time without an excess.
+constexpr Duration kMaxExcessDuration = 10'000ms;
 constexpr int kMaxSampleAgeIntervals = 4;
 
 }  // namespace
 
 void SlowNodeTable::StartTerm() {
   samples_.clear();
-  contradiction_times_.clear();
+  excess_durations_.clear();
   slow_nodes_.clear();
   for (const wire::NodeInfo& node : context_.placement->nodes()) {
-    if (context_.is_slow(node.id())) slow_nodes_.insert(node.id());
+    if (!context_.is_slow(node.id())) continue;
+    slow_nodes_.insert(node.id());
+    excess_durations_[node.id()] = kMaxExcessDuration / 2;
   }
 }
 
@@ -54,10 +57,10 @@ std::map<NodeId, SlowNodeTable::Excess> SlowNodeTable::FindExcesses() const {
     const Duration max_excess =
         std::max(duration_cast<Duration>((limit.factor - 1) * median), limit.margin);
     for (const auto& [node, sample] : samples) {
-      const double share = slow_nodes_.contains(node) ? kRecoveryShare : 1;
-      if (sample.duration - median > share * max_excess) {
-        excesses.try_emplace(node, step, sample.duration, median);
-      }
+      const double share =
+          static_cast<double>((sample.duration - median).count()) / max_excess.count();
+      if (share <= kRecoveryShare || share <= excesses[node].share) continue;
+      excesses[node] = {step, sample.duration, median, share};
     }
   }
   return excesses;
@@ -67,28 +70,27 @@ void SlowNodeTable::UpdateSlowNodes() {
   // A coordinator of an earlier protocol version would not yield to its successor.
   if (context_.active_protocol_version < kProtocolVersion7) return;
   const TimePoint now = context_.now;
-  const Duration max_age = kMaxSampleAgeIntervals * GetReportInterval(*context_.placement);
+  const Duration interval = GetReportInterval(*context_.placement);
+  const Duration max_age = kMaxSampleAgeIntervals * interval;
   for (auto& [step, samples] : samples_) {
     std::erase_if(samples,
                   [&](const auto& entry) { return now - entry.second.report_time > max_age; });
   }
   const std::map<NodeId, Excess> excesses = FindExcesses();
-  const std::map<NodeId, TimePoint> previous_times = std::exchange(contradiction_times_, {});
-  // Returns true once the contradiction has lasted for `timeout`.
-  const auto record_contradiction = [&](NodeId node, Duration timeout) {
-    const TimePoint start_time = previous_times.contains(node) ? previous_times.at(node) : now;
-    if (now - start_time >= timeout) return true;
-    contradiction_times_[node] = start_time;
-    return false;
-  };
-  std::erase_if(slow_nodes_, [&](NodeId node) {
-    if (excesses.contains(node) || !record_contradiction(node, kRecoveryTimeout)) return false;
-    context_.LogInfo("node {} is no longer slow", node);
-    return true;
-  });
+  for (auto& [node, duration] : excess_durations_) {
+    if (excesses.contains(node)) continue;
+    duration -= interval;
+    if (duration <= 0ms && slow_nodes_.erase(node) > 0)
+      context_.LogInfo("node {} is no longer slow", node);
+  }
+  std::erase_if(excess_durations_, [](const auto& entry) { return entry.second <= 0ms; });
   for (const auto& [node, excess] : excesses) {
-    if (slow_nodes_.contains(node) || !record_contradiction(node, kSlowdownTimeout)) continue;
-    slow_nodes_.insert(node);
+    if (excess.share <= 1) continue;
+    Duration& duration = excess_durations_[node];
+    duration = std::min(duration + interval, kMaxExcessDuration);
+    // One report can precede a burst that the next node's report includes.
+    if (duration < std::max(kMinExcessDuration, 2 * interval) || !slow_nodes_.insert(node).second)
+      continue;
     context_.LogInfo("node {} is slow: its step {} takes {} us, and that of the median node {} us",
                      node, wire::StepTime::Step_Name(excess.step), excess.duration.count(),
                      excess.median.count());

@@ -30,11 +30,12 @@ class SlowNodeTable {
     TimePoint report_time;
   };
 
-  // A step that is slower than its limit.
+  // The step of a node that is slowest in relation to its limit.
   struct Excess {
     wire::StepTime::Step step;
     Duration duration;
     Duration median;
+    double share = 0;  // Of the permitted excess over `median`.
   };
 
   std::map<NodeId, Excess> FindExcesses() const;
@@ -42,8 +43,10 @@ class SlowNodeTable {
   ControlContext& context_;
   std::map<wire::StepTime::Step, std::map<NodeId, Sample>> samples_;
   std::set<NodeId> slow_nodes_;
-  // Since when each node's samples have contradicted its membership in `slow_nodes_`.
-  std::map<NodeId, TimePoint> contradiction_times_;
+  // For how long each node has exceeded a limit, less the time for which it has been far below all.
+  // A node becomes slow when that reaches a minimum, and recovers at 0, so a brief slowdown ends
+  // soon.
+  std::map<NodeId, Duration> excess_durations_;
 };
 
 }  // namespace spantree

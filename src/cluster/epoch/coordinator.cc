@@ -1,6 +1,7 @@
 #include "cluster/epoch/coordinator.h"
 
 #include "cluster/member/metrics.h"
+#include "cluster/topology/epoch_memory.h"
 #include "forest/certificate_limit.h"
 #include "graph/link_codec.h"
 
@@ -53,7 +54,7 @@ Version Coordinator::ChooseVersion(const ForestView& base) const {
 }
 
 void Coordinator::StartRound(wire::AttemptId id) {
-  const bool is_large = cell_.IsLargeAttempt(context_.CountUpdates(id));
+  const bool is_large = context_.CountUpdates(id) > kMaxConcurrentSearchCutCount;
   const ScatterGather::Timing timing = {
       kMinHedgeDelay, hedge_policy_.GetLatencyFactor(is_large),
       context_.options.timeouts.GetEpochRetryTimeout(context_.CountUpdates(id))};

@@ -6,6 +6,7 @@
 #include "cluster/member/stage_timer.h"
 #include "cluster/topology/epoch_memory.h"
 #include "cluster/topology/placement.h"
+#include "cluster/topology/primary_choice.h"
 #include "cluster/topology/sizing.h"
 #include "graph/link_codec.h"
 #include "graph/parallel_for.h"
@@ -58,12 +59,17 @@ std::optional<size_t> ShardService::FindReplicaIndex(Slot slot) const {
 std::optional<size_t> ShardService::FindReplicaRank(Slot slot) const {
   const auto& assigned_nodes = FindSlotReplicas(placement(), slot).nodes();
   std::vector<NodeId> nodes(assigned_nodes.begin(), assigned_nodes.end());
-  std::ranges::stable_sort(nodes, {}, std::bind_front(&ShardService::IsSlow, this));
+  if (nodes.empty()) return std::nullopt;
+  const NodeId primary =
+      substitute_primaries_.contains(slot) ? substitute_primaries_.at(slot) : nodes[0];
+  std::ranges::stable_sort(nodes, {},
+                           [&](NodeId each) { return std::pair(each != primary, IsSlow(each)); });
   const auto position = std::ranges::find(nodes, node());
   return position == nodes.end() ? std::nullopt : std::optional<size_t>(position - nodes.begin());
 }
 
 void ShardService::HandleReportReply(const wire::ReportReply& reply) {
+  substitute_primaries_ = ChooseSubstitutePrimaries(placement(), slow_nodes());
   previous_slot_count_ = std::exchange(active_slot_count_, slot_count());
   std::erase_if(replicas_, [&](const auto& entry) { return !FindReplicaIndex(entry.first); });
   slot_order_.clear();

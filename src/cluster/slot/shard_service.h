@@ -35,7 +35,7 @@ class ShardService : public Member {
   LabelledStore* FindStore(Slot slot) const;
   // The index of this node among the replicas of `slot` in the map.
   std::optional<size_t> FindReplicaIndex(Slot slot) const;
-  // The same, with the slow nodes moved to the end. Rank 0 is the primary.
+  // The same, with the primary moved to the start and the other slow nodes to the end.
   std::optional<size_t> FindReplicaRank(Slot slot) const;
   void PollCell(bool has_missed_broadcast = false);
   // The next poll waits for the results of SearchSlots, since the cell would ask for them again.
@@ -62,7 +62,8 @@ class ShardService : public Member {
   CellSelector load_sources_;
   LoadOrder load_order_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
-  std::vector<Slot> slot_order_;      // The primary first, so that each slot has an early result.
+  std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
+  std::map<Slot, NodeId> substitute_primaries_;
   uint32_t active_slot_count_ = 0;    // As of the last report.
   uint32_t previous_slot_count_ = 0;  // As of the report before that.
   PayloadCache payloads_{runtime()};

@@ -42,8 +42,9 @@ class ServiceContext {
   // The active slots, in ascending order.
   const std::vector<Slot>& slots() const { return slots_; }
 
-  // These four are as of the controller's last reply.
+  // These are as of the controller's last reply.
   const std::string& wait_reason() const { return wait_reason_; }
+  const std::set<NodeId>& slow_nodes() const { return slow_nodes_; }
   bool IsSlow(NodeId node) const { return slow_nodes_.contains(node); }
   bool IsForestServing(NodeId node) const { return serving_forests_.contains(node); }
   // Up to `count` forests: the two most preferred, then the serving ones, then the others.
