@@ -26,6 +26,7 @@ struct ChangedTreeLinks {
 // Returns the hits by link and then by update. They point into `link_batches`.
 UninitializedVector<Hit> FindHits(const LayeredTree& tree, std::span<const Update> updates,
                                   std::vector<UninitializedVector<TreeLink>>& link_batches) {
+  std::optional<StageThreadLimit> limit(std::in_place, updates.size(), kMinLookupsPerThread);
   const size_t batch_size = ChooseBatchSize(updates.size());
   link_batches.resize((updates.size() + batch_size - 1) / batch_size);
   std::vector<std::vector<Hit>> hit_batches(link_batches.size());
@@ -49,6 +50,7 @@ UninitializedVector<Hit> FindHits(const LayeredTree& tree, std::span<const Updat
     }
     hit_batches[begin / batch_size] = std::move(hits);
   });
+  limit.reset();
   UninitializedVector<Hit> hits;
   AppendParts(hit_batches, hits);
   RadixSort(hits, [](const Hit& hit) { return hit.entry_token; });
@@ -101,12 +103,17 @@ ChangedTreeLinks FindChangedTreeLinks(const LayeredTree& tree, std::span<const U
 // Also cuts the virtual links at the sites of `cut_links`, so that a site that loses all its links
 // is always a fragment by itself. Preserves the tour order.
 void CutVirtualLinks(const LayeredTree& tree, UninitializedVector<TreeLink>& cut_links) {
-  std::vector<LinkLocation> locations =
-      tree.LocateLinks(GenerateValues(cut_links.size(), [&](size_t index) {
-        const TreeLink& cut = cut_links[index];
-        return GetTreeLinkId(MakeVirtualLink(GetSite(cut.link, 1 - cut.GetChildSide())));
-      }));
-  std::erase_if(locations, [](LinkLocation location) { return !location.IsPresent(); });
+  const auto locations =
+      ConcatenateRanges(cut_links.size(), kScanGrainSize, [&](size_t begin, size_t end) {
+        const ComputeThreadLimit limit(1);
+        std::vector<LinkLocation> part =
+            tree.LocateLinks(GenerateValues(end - begin, [&](size_t index) {
+              const TreeLink& cut = cut_links[begin + index];
+              return GetTreeLinkId(MakeVirtualLink(GetSite(cut.link, 1 - cut.GetChildSide())));
+            }));
+        std::erase_if(part, [](LinkLocation location) { return !location.IsPresent(); });
+        return part;
+      });
   if (locations.empty()) return;
   const auto get_entry_token = [](const TreeLink& link) {
     return std::ranges::min(link.tokens).value;
@@ -115,7 +122,18 @@ void CutVirtualLinks(const LayeredTree& tree, UninitializedVector<TreeLink>& cut
   RadixSort(links, get_entry_token);
   links.erase(std::ranges::unique(links, {}, &TreeLink::tokens).begin(), links.end());
   UninitializedVector<TreeLink> merged(cut_links.size() + links.size());
-  std::ranges::merge(cut_links, links, merged.begin(), {}, get_entry_token, get_entry_token);
+  const auto count_links_before = [&](size_t cut_index) -> size_t {
+    if (cut_index == 0) return 0;
+    if (cut_index == cut_links.size()) return links.size();
+    const uint32_t token = get_entry_token(cut_links[cut_index]);
+    return std::ranges::lower_bound(links, token, {}, get_entry_token) - links.begin();
+  };
+  ForEachRange(cut_links.size(), [&](size_t begin, size_t end) {
+    const size_t first = count_links_before(begin);
+    std::ranges::merge(std::span(cut_links).subspan(begin, end - begin),
+                       std::span(links).subspan(first, count_links_before(end) - first),
+                       &merged[begin + first], {}, get_entry_token, get_entry_token);
+  });
   cut_links = std::move(merged);
 }
 
