@@ -154,6 +154,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [workloads](workloads.md): Updates that keep hitting the tree
 - [load-generator](load-generator.md): Measuring lag and verifying a run
 - [workload-parameters](workload-parameters.md): The exact parameters of the generated graphs and updates
+- [index-workloads](index-workloads.md): Workloads that defeat the range index
 - [national-graph-tools](national-graph-tools.md): Generating and verifying 115M sites in 32 GiB, and the workload `region-reprice`
 - [own-gains](own-gains.md): The gain of each optimization by itself
 - [ci-time](ci-time.md): The duration of the builds, tests and linters

@@ -11,6 +11,7 @@ No id lies in [2^63, 2^63 + 2^32), which is left to other writers.
 | `metro` | Cities of Zipf size, each a randomly displaced grid with links to the 20 nearest cells; 5% long-haul links; 4 hubs with one link per 20 sites. Cost is distance times 1 to 1.5. |
 | `random` | Uniform sites and costs. |
 | `clusters` | A chain of 16 random clusters; neighbours are joined by 4 links that cost more than all others. |
+| `towns` | `clusters` with 80 sites in each cluster. |
 | `hubs` | `random`, plus 4 hubs with 0.4 links per site each, at most 2 million. |
 | `ties` | `random` with the costs 1 to 8. |
 | `regions-2`, `regions-64` | A chain of 2 or 64 regions, joined like `clusters`. Each has a path of links that cost less than 1, and 9 random links per site. In region *r* these cost between *r* and *r* + 1. |
@@ -23,6 +24,9 @@ No id lies in [2^63, 2^63 + 2^32), which is left to other writers.
 | `tree-raises` | `metro`; also run `random` | Every update deletes a current tree link or raises it by a factor of 1.1 to 3, and nothing is restored. Half of the graph's links are only ever raised, so deletes start at 50% and become rarer. |
 | `single-cuts` | `random` | Deletes and restores, in turn, each of the 32 tree links that divide the sites most evenly. |
 | `middle-cuts` | `random`; also run `clusters` | Of every 1,000 updates, up to 50 delete links on the path through the middle of the tree and as many restore them. The rest reprice non-tree links. |
+| `central-cuts` | `metro`; also run `towns` | Every second update deletes, raises or restores one of the 2% of the initial tree's links with the largest smaller side. Its rank among them is proportional to the cube of a uniform number. At most 4,000 of them, and an eighth, are modified at a time. The rest is `tree-hits` on the other tree links. |
+| `trunk-cuts` | `metro`; also run `towns` and `regions-64` | The same with the most expensive 0.2% of the tree's links. |
+| `boundary-cuts` | `metro`; also run `regions-2` and `random` | The same with links that divide the tree into regions of at least 500 sites. The rest deletes the other links between regions or raises them by a factor of 10 to 30, the lightest first and up to 4% of all links, and then restores them. |
 | `hubs` | `hubs` | As `random`, with at least half the updates on hub links. |
 | `burst` | `metro` | As `metro`, and every 10 s one region of 400,000 links (at most a tenth of the graph) is repriced at once, alternately up and down. |
 | `tree-burst` | `metro`; also run `hubs` and `regions-2` | As `metro`, and every 10 s a burst. One deletes or raises 400,000 links of the initial tree (at most a fifth), and the next restores them. On these graphs the steady updates leave most of those links in the tree. |
