@@ -297,7 +297,7 @@ Awaitable<bool> Connection::ServeRequest() {
   // A pause of this process may have preceded the header. Reading a large body makes the peer's
   // kernel send the rest, so a later sample would miss that, also one for a pipelined request.
   const bool may_delay_write =
-      request_class_ == RequestClass::kWrite || !parser.is_done() || read_buffer_.size() > 0;
+      request_class_ == RequestClass::kWrite || !parser.is_done() || HasUnreadInput();
   if (may_delay_write && !arrival_time_) arrival_time_ = GetLastReceiveTime();
   if (!parser.is_done()) {
     const Result<error_code> result = co_await ReadBody(parser);

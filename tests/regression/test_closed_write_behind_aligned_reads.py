@@ -6,14 +6,9 @@ import time
 
 import pytest
 from fault_cluster import make_put
-from known_issues import check_promise, mark_known_issue
-
-KNOWN_ISSUE = mark_known_issue(
-    "a request without a body or buffered input takes no arrival time", is_strict=False
-)
 
 
-@pytest.mark.parametrize("request_bytes", [4095, pytest.param(4096, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("request_bytes", [4095, 4096])
 def test_write_behind_requests_without_a_body_is_dropped(make_cluster, request_bytes):
     cluster = make_cluster(3, uses_proxy=False)
     cluster.start_and_wait(range(3))
@@ -33,4 +28,4 @@ def test_write_behind_requests_without_a_body_is_dropped(make_cluster, request_b
         with connection.makefile("rb") as responses:
             assert responses.read().count(b"HTTP/1.1 ") == 101
     cost = cluster.fetch_json(leader, "/v1/links/1")["link"]["cost"]
-    check_promise(cost == "2", f"the abandoned write has overwritten cost=2 with cost={cost}")
+    assert cost == "2", f"the abandoned write has overwritten cost=2 with cost={cost}"
