@@ -1,6 +1,7 @@
 #include "postgres/connection.h"
 
 #include <poll.h>
+#include <xxhash.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim_all.hpp>
@@ -12,6 +13,8 @@
 
 namespace spantree::postgres {
 namespace {
+
+using ConnectionOptions = std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)>;
 
 constexpr int kMinServerVersion = 15'00'00;  // For MERGE.
 
@@ -45,8 +48,8 @@ std::string FormatMessage(const char* text) {
 // libpq's messages quote a malformed string. It also reads the rest of a password that has an
 // unescaped @ or / as the host, the port or the database, which later messages quote.
 void ValidateConnectionString(const std::string& text) {
-  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> options(
-      SPANTREE_LIBPQ(PQconninfoParse)(text.c_str(), nullptr), SPANTREE_LIBPQ(PQconninfoFree));
+  const ConnectionOptions options(SPANTREE_LIBPQ(PQconninfoParse)(text.c_str(), nullptr),
+                                  SPANTREE_LIBPQ(PQconninfoFree));
   bool is_valid = options != nullptr;
   const bool is_uri = text.starts_with("postgres");
   for (auto* option = options.get(); is_valid && is_uri && option->keyword != nullptr; ++option) {
@@ -186,6 +189,20 @@ Connection Connection::OpenSibling(Mode mode) const {
   Connection sibling(connection_string_, address_, mode);
   if (sibling.server_ != server_) throw TransientError("PostgreSQL has restarted or failed over");
   return sibling;
+}
+
+uint64_t Connection::HashConfiguredAddresses() const {
+  const ConnectionOptions options(SPANTREE_LIBPQ(PQconninfo)(connection_.get()),
+                                  SPANTREE_LIBPQ(PQconninfoFree));
+  if (!options) throw std::bad_alloc();
+  std::string text;
+  for (const auto* option = options.get(); option->keyword != nullptr; ++option) {
+    const std::string_view name = option->keyword;
+    if (option->val == nullptr || (name != "host" && name != "hostaddr" && name != "port"))
+      continue;
+    text += fmt::format("{}={} ", name, option->val);
+  }
+  return XXH3_64bits(text.data(), text.size());
 }
 
 // The name of a log file starts with its timeline, as 8 hexadecimal digits.

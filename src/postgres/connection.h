@@ -100,6 +100,8 @@ class Connection {
   Connection OpenSibling(Mode mode = Mode::kSql) const;
 
   const ServerIdentity& server() const { return server_; }
+  // Of the hosts and ports that the connection string, a service file or the environment list.
+  uint64_t HashConfiguredAddresses() const;
   // As PG_VERSION_NUM.
   int GetServerVersion() const;
   // Text in later results has the database's encoding instead of UTF-8. That conversion fails for

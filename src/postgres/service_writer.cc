@@ -2,7 +2,7 @@
 
 namespace spantree::postgres {
 
-ServiceWriter::ServiceWriter(const SyncOptions& options, const ServerIdentity& server,
+ServiceWriter::ServiceWriter(const SyncOptions& options, const Connection& connection,
                              std::string schema_id)
     : service_(options.client) {
   const auto source = service_.Await<SourceState>(
@@ -11,7 +11,8 @@ ServiceWriter::ServiceWriter(const SyncOptions& options, const ServerIdentity& s
   offset_ = source.offset.value_or("");
   next_offset_ = SyncOffset::Parse(offset_).value_or(SyncOffset{.link_ids = {}});
   next_offset_.schema_id = std::move(schema_id);
-  next_offset_.server = server;
+  next_offset_.server = connection.server();
+  next_offset_.address_hash = connection.HashConfiguredAddresses();
   // The version of a restored cluster does not count the updates of its backup.
   if (next_offset_.cluster_id != service_.GetClusterId()) next_offset_.update_count = 0;
   next_offset_.cluster_id = service_.GetClusterId();

@@ -14,8 +14,8 @@ namespace spantree::postgres {
 class ServiceWriter {
  public:
   // Fences the previous writer of the source. The new session lasts as long as this object, also
-  // during a copy. `server` and `schema_id` become a part of each offset.
-  ServiceWriter(const SyncOptions& options, const ServerIdentity& server, std::string schema_id);
+  // during a copy. The server of `connection` and `schema_id` become a part of each offset.
+  ServiceWriter(const SyncOptions& options, const Connection& connection, std::string schema_id);
 
   // Replaces SyncOffset::link_ids, if a smaller range is known to contain all links of the source.
   void SetLinkIdRange(const IdRange& link_ids) { next_offset_.link_ids = link_ids; }

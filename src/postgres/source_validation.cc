@@ -67,6 +67,7 @@ void SourceValidator::ValidateTakeover() {
   RejectConnectorOfOtherCluster(*state, service.GetClusterId());
   RejectConnectorOfOtherServer(service, offset_text);
   ValidateHistory(*state, offset_text, /*has_followed=*/false);
+  RejectServerAtOtherAddress(SyncOffset::Parse(offset_text).value());
 }
 
 void SourceValidator::ValidateOffset(const SyncState& state, const std::string& offset_text,
@@ -135,7 +136,7 @@ void SourceValidator::RejectConnectorOfOtherCluster(const SyncState& state, uint
       "if --endpoints is right, stop that connector first");
 }
 
-// A physical clone has the same state as its original. Only the original's connector reveals it.
+// A physical clone has the same state as its original, whose running connector reveals it.
 void SourceValidator::RejectConnectorOfOtherServer(ServiceClient& service,
                                                    std::string offset_text) {
   // The first change may be the last write of a connector that has ended.
@@ -153,6 +154,17 @@ void SourceValidator::RejectConnectorOfOtherServer(ServiceClient& service,
         std::exchange(offset_text, FindOffset(service.ListSources(), options_.source));
     if (offset_text != previous_text) ++change_count;
   }
+}
+
+// An automatic failover keeps the configured addresses, and a new address alone keeps the server.
+void SourceValidator::RejectServerAtOtherAddress(const SyncOffset& offset) {
+  if (options_.forces_copy || offset.address_hash == 0 || offset.server == connection_.server() ||
+      offset.address_hash == connection_.HashConfiguredAddresses()) {
+    return;
+  }
+  RejectSource(
+      "has followed a server at another host or port, of which this one may be a clone; if this "
+      "server replaces that one, run this command once with --recopy");
 }
 
 void SourceValidator::RejectSource(std::string_view problem) const {

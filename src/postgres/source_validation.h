@@ -32,6 +32,7 @@ class SourceValidator {
  private:
   void RejectConnectorOfOtherCluster(const SyncState& state, uint64_t cluster_id);
   void RejectConnectorOfOtherServer(ServiceClient& service, std::string offset_text);
+  void RejectServerAtOtherAddress(const SyncOffset& offset);
   [[noreturn]] void RejectSource(std::string_view problem) const;
 
   Connection& connection_;

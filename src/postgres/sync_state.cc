@@ -97,9 +97,10 @@ void UpgradeSchema(Connection& connection, const std::string& schema) {
 }  // namespace
 
 std::string SyncOffset::ToString() const {
-  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
+  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
                      FormatLsn(lsn), server.system_id, server.timeline, server.start_time_us,
-                     cluster_id, update_count, link_ids.min, link_ids.max, write_number);
+                     cluster_id, update_count, link_ids.min, link_ids.max, write_number,
+                     address_hash);
 }
 
 std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
@@ -114,6 +115,7 @@ std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
   input >> offset.server.system_id >> offset.server.timeline >> offset.server.start_time_us >>
       offset.cluster_id >> offset.update_count >> offset.link_ids.min >> offset.link_ids.max >>
       offset.write_number;
+  if (input && !input.eof()) input >> offset.address_hash;
   if (!input) return std::nullopt;
   return offset;
 }

@@ -36,6 +36,7 @@ struct SyncOffset {
   uint64_t update_count = 0;  // At most the number that the source has stored in that cluster.
   IdRange link_ids = {INT64_MIN, INT64_MAX};  // Contains every link that the source has put.
   uint64_t write_number = 0;  // Makes the offset of a running connector change each second.
+  uint64_t address_hash = 0;  // Connection::HashConfiguredAddresses, or 0 if it is unknown.
 
   std::string ToString() const;
   // Returns nullopt for the offset of another kind of source.

@@ -105,7 +105,7 @@ TableFollower::TableFollower(SyncOptions& options, ConnectorProgress& progress)
 
 void TableFollower::Run() {
   state_ = ReadState(connection_, schema_);
-  writer_.emplace(options_, connection_.server(), state_.schema_id);
+  writer_.emplace(options_, connection_, state_.schema_id);
   if (progress_.mirror_target.GetTarget() != GetMirrorTarget()) {
     progress_.mirror_target.SetTarget(std::nullopt);
   }

@@ -316,6 +316,27 @@ def test_connector_of_a_clone_does_not_replace_a_running_one(sync, tmp_path):
     assert sync.read_version() == 50 and "reconnecting" not in connector.read_log()
 
 
+def test_clone_at_another_address_needs_recopy_while_the_connector_is_stopped(sync, tmp_path):
+    sync.flags["--tree-table"] = ""
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+    sync.start_connector().wait_for_log("following")
+    # The same server is accepted at another address.
+    other_uri = sync.server.get_uri().replace("127.0.0.1", "localhost")
+    connector = sync.start_connector(database=other_uri)
+    connector.wait_for_log("following")
+    connector.kill()
+    clone = PostgresServer(tmp_path / "clone", original=sync.server)
+    try:
+        clone.execute_sql("DELETE FROM links WHERE link_id > 1")
+        error = sync.start_connector(database=clone.get_uri()).wait_for_error()
+        assert "at another host or port" in error
+        assert len(sync.export_links()) == 50
+        sync.start_connector("--recopy", database=clone.get_uri()).wait_for_log("following")
+        assert sync.export_links().keys() == {"1"}
+    finally:
+        clone.stop()
+
+
 def test_cancelled_wait_for_the_standby_is_no_confirmation(replicated):
     sync = replicated.sync
     replicated.set_synchronous_standby_names("standby")
