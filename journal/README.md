@@ -309,6 +309,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-input-rules-overreach](bug-input-rules-overreach.md): New input rules misread or refused other files
 - [bug-job-key-changed-by-grouped-ids](bug-job-key-changed-by-grouped-ids.md): A job of d7e3101 was not found if its ids had thousands separators
 - [bug-labelled-title-taken-for-row](bug-labelled-title-taken-for-row.md): A title line with labels was refused as a row
+- [bug-lagging-log-discards-checkpoints](bug-lagging-log-discards-checkpoints.md): A recovery from a lagging log discarded later checkpoints
 - [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving
 - [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
 - [bug-large-delta-election-livelock](bug-large-delta-election-livelock.md): One large request caused endless elections on slow links
@@ -515,6 +516,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
 - [bug-unclear-errors-at-older-nodes](bug-unclear-errors-at-older-nodes.md): The clients did not say that a node was older than they are
 - [bug-unconvertible-byte-stops-connector](bug-unconvertible-byte-stops-connector.md): A byte in an unused column stopped the connector
+- [bug-unfinished-restore-is-served](bug-unfinished-restore-is-served.md): A recovery served an unfinished restore
 - [bug-unreadable-file-at-start](bug-unreadable-file-at-start.md): One unreadable file ended a node at every start
 - [bug-unusable-resume-token](bug-unusable-resume-token.md): A resume token was stranded, void or never deposited
 - [bug-unused-flag-column-refused](bug-unused-flag-column-refused.md): An unused `active` column from R or SQL was refused

@@ -14,8 +14,7 @@ cluster then served 0 of 200 links as healthy. The intact checkpoints were renam
 For the Spin model a checkpoint is a log that ends at a committed entry, so the model is unchanged.
 
 **Not done.** Replaying the segments behind a damaged snapshot could bring checkpoints of different versions to one version. Their commands need the
-snapshot's sessions and catalog, so this was not tried. An intact log that is behind the checkpoints is still continued, with the warning `WRITES WILL BE LOST`:
-its offsets match its links, whereas the checkpoints would make sources repeat records.
+snapshot's sessions and catalog, so this was not tried. [An intact log that lags](bug-lagging-log-discards-checkpoints.md) was a separate bug.
 
 **Cost.** Such a plan has format version 2, which release 0.2.0 refuses. A `min_version` between the log's readable end and the checkpoints gets 410, although
 its links are kept, because the unreadable entries may have recorded lost versions.
@@ -30,8 +29,7 @@ its links are kept, because the unreadable entries may have recorded lost versio
 - The clock offset of a restore was lost, so two recoveries acknowledged one version for different writes. If the checkpoints' version is ahead of the clock, the
   plan now uses and stores an upper bound: that version minus the clock's version at a time before the restore. An offset is still lost once the clock has
   passed the checkpoints' version, and so is the id of the backup's cluster. Test: `test_recovery_from_checkpoints_reuses_no_version`.
-- Still open: the checkpoints of an unfinished restore are served as a complete graph. They do not record the restore's last version, and adding it would change
-  their format, which was not tried. `test_unfinished_restore_stays_unreadable` is marked as an expected failure.
+- [The checkpoints of an unfinished restore were served](bug-unfinished-restore-is-served.md) as a complete graph.
 
 **Tests.** `test_recovery_continues_checkpoints_of_unreadable_logs`, `test_site_names_return_with_the_next_write_that_uses_them`,
 `PlanTest.LogWithoutAReadableEntryNeedsCheckpointsOfOneVersion` and

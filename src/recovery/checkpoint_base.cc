@@ -1,5 +1,6 @@
 #include "recovery/checkpoint_base.h"
 
+#include <ranges>
 #include <set>
 
 #include "cluster/topology/slot_table.h"
@@ -46,6 +47,14 @@ bool CanExtendLog(const Checkpoint& checkpoint, const wire::StoredLogSummary& lo
          (log.history().last_position().index() == 0 || ContainsHistory(history, log.history()));
 }
 
+// Protocol version 6 does not record a restore, so any checkpoint may supply the evidence.
+bool IsWithinRestore(uint64_t version,
+                     const std::multimap<NodeId, const Checkpoint*>& checkpoints) {
+  return std::ranges::any_of(checkpoints | std::views::values, [&](const Checkpoint* checkpoint) {
+    return version < checkpoint->history().restored_version();
+  });
+}
+
 bool HasAllSlots(const Checkpoint& base,
                  const std::multimap<NodeId, const Checkpoint*>& checkpoints,
                  uint32_t founding_slot_count) {
@@ -74,7 +83,7 @@ std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySu
   const Checkpoint* base = nullptr;
   for (const auto& [node, checkpoint] : checkpoints) {
     if ((base == nullptr || GetRank(*checkpoint) > GetRank(*base)) &&
-        CanExtendLog(*checkpoint, log) &&
+        CanExtendLog(*checkpoint, log) && !IsWithinRestore(checkpoint->version(), checkpoints) &&
         HasAllSlots(*checkpoint, checkpoints, GetFoundingSlotCount(log.placement()))) {
       base = checkpoint;
     }
@@ -100,6 +109,17 @@ void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Surv
                                 bool is_chosen) {
   const NodeId node = source.node().id();
   const auto checkpoints = ListLaterCheckpoints(survivors, source.log().last_version());
+  const auto is_within_restore = [&](const Checkpoint* checkpoint) {
+    return IsWithinRestore(checkpoint->version(), checkpoints);
+  };
+  if (!is_chosen && !checkpoints.empty() &&
+      std::ranges::all_of(checkpoints | std::views::values, is_within_restore)) {
+    throw InputError(fmt::format(
+        "a log is damaged, and the checkpoints after version {} are of an unfinished restore, so "
+        "they have only a part of the backup; add the directory of an intact log member, or "
+        "restore the backup into a new cluster",
+        source.log().last_version()));
+  }
   // A log that has its first segment needs no checkpoint. The replay of a truncated log without its
   // snapshot file also starts at that segment, and reports it as missing.
   const bool is_untruncated = source.log_corruption().starts_with(GetSegmentName(1)) &&

@@ -1,6 +1,7 @@
-// A damaged log can end before the slot checkpoints, which then hold the only copy of the links. If
-// all slots have one of the same version, the generation continues that state. The readable part of
-// the log supplies the rest: the catalog, with the site names and the offsets of sources and jobs.
+// A damaged or lagging log can end before the slot checkpoints, which then hold the only copy of
+// the links. If all slots have one of the same version, the generation continues that state. The
+// readable part of the log supplies the rest: the catalog, with the site names and the offsets of
+// sources and jobs.
 #pragma once
 
 #include "recovery/survivor_map.h"

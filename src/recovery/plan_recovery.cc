@@ -87,17 +87,20 @@ const wire::DirectorySummary& SelectSource(const Survivors& survivors,
   });
 }
 
-// Replaces the log of `source` if a damaged log is the reason that it ends before the checkpoints.
-// An intact log that is merely behind has a catalog that matches its links, so it is continued.
+// Replaces the log of `source` if it ends before the checkpoints of all slots at one version.
+// Checkpoints of different versions are no state of the graph, so an intact log is then continued.
 void ContinueLaterCheckpoints(wire::DirectorySummary& source, const Survivors& survivors,
                               const RecoveryOptions& options, wire::RecoveryPlan& plan) {
-  if (std::ranges::all_of(survivors | std::views::values,
-                          [](const auto* each) { return each->log_corruption().empty(); })) {
-    return;
-  }
+  const bool are_logs_intact =
+      std::ranges::all_of(survivors | std::views::values,
+                          [](const auto* each) { return each->log_corruption().empty(); });
+  if (are_logs_intact && options.prefers_intact_log) return;
   const bool is_chosen = options.source_node && source.log().history().last_position().index() > 0;
   auto base = is_chosen ? std::nullopt : FindCheckpointBase(source, survivors);
-  if (!base) return CheckLogReachesCheckpoints(source, survivors, is_chosen);
+  if (!base) {
+    if (!are_logs_intact) CheckLogReachesCheckpoints(source, survivors, is_chosen);
+    return;
+  }
   plan.set_catalog_version(source.log().last_version());
   *source.mutable_log() = *std::move(base);
 }

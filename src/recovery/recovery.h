@@ -28,6 +28,8 @@ struct RecoveryOptions {
   // The survivor whose log continues; the other logs are then renamed. The default is the highest
   // log, which must contain the committed entries of all others, and be of their generation.
   std::optional<NodeId> source_node;
+  // Continues an intact log even if the checkpoints of all slots are ahead of it.
+  bool prefers_intact_log = false;
   std::map<NodeId, wire::PeerAddress> new_addresses;  // Of the survivors that move.
 };
 

@@ -66,6 +66,8 @@ bool IsRecoveredOriginal(const Memberships& memberships) {
 wire::RecoveryPlan PlanLocalRecovery(const path& directory, const Memberships& memberships,
                                      std::span<const std::string> new_peers) {
   RecoveryOptions options = CreateRecoveryOptions();
+  // A copy of running nodes can have checkpoints that were written after its logs were copied.
+  options.prefers_intact_log = true;
   const wire::Placement& placement = GetNewestPlacement(memberships);
   std::vector<wire::DirectorySummary> summaries;
   for (const auto& [index, membership] : memberships) {

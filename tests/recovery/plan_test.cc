@@ -123,6 +123,39 @@ TEST_F(PlanTest, LogWithoutAReadableEntryNeedsCheckpointsOfOneVersion) {
   EXPECT_EQ(cluster.MakePlan({0, 1, 2}, {.source_node = 0}).kept_version(), 1);
 }
 
+TEST_F(PlanTest, IntactLogIsReplacedOnlyByLaterCheckpointsOfOneVersion) {
+  StopWithOutdatedNode();
+  const auto make_plan = [&](RecoveryOptions options) {
+    std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+    summaries[1].clear_log();
+    options.generation_id = 7;
+    return PlanRecovery(summaries, options);
+  };
+  for (const uint32_t slot_index : {0, 1}) WriteSlotCheckpoint(1, slot_index, /*version=*/2);
+  WriteSlotCheckpoint(1, /*slot_index=*/2, /*version=*/1);
+  EXPECT_EQ(make_plan({}).kept_version(), 1);
+  WriteSlotCheckpoint(1, /*slot_index=*/2, /*version=*/2);
+  EXPECT_EQ(make_plan({}).kept_version(), 2);
+  EXPECT_EQ(make_plan({}).catalog_version(), 1);
+  EXPECT_EQ(make_plan({.source_node = 0}).kept_version(), 1);
+  EXPECT_EQ(make_plan({.prefers_intact_log = true}).kept_version(), 1);
+}
+
+TEST_F(PlanTest, CheckpointsBeforeTheEndOfARestoreAreNotContinued) {
+  StopWithOutdatedNode();
+  for (const uint32_t slot_index : {0, 1, 2}) WriteSlotCheckpoint(1, slot_index, /*version=*/2);
+  GetDisk(1).FlipBit(ServiceKind::kLog, GetSegmentName(1), /*byte_offset=*/0);
+  const auto make_plan = [&](uint64_t restored_version) {
+    std::vector summaries = {cluster.ReadSummary(1)};
+    // The other checkpoints are from before protocol version 7.
+    summaries[0].mutable_slot_checkpoints(1)->mutable_history()->set_restored_version(
+        restored_version);
+    return PlanRecovery(summaries, {.generation_id = 7});
+  };
+  EXPECT_EQ(make_plan(2).kept_version(), 2);
+  EXPECT_THAT([&] { make_plan(3); }, IsRefusedWith("of an unfinished restore"));
+}
+
 TEST_F(PlanTest, FormerReplicaWithTheOnlyCheckpointBecomesAReplica) {
   ASSERT_TRUE(cluster.Write(MakeWrite(1)));
   cluster.TruncateAll();

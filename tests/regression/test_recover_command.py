@@ -81,7 +81,9 @@ def test_plan_reports_a_loss_that_a_checkpoint_proves(cluster):
     directory = cluster.get_data_directory(2)
     shutil.rmtree(directory / "log")
     checkpoints = {path: path.read_bytes() for path in directory.glob("*/*.checkpoint")}
-    assert "WILL BE LOST: a survivor has seen version" in cluster.recover_nodes([0, 2])
+    assert "the links of version 3 are kept" in cluster.plan_recovery([0, 2]).stdout
+    report = cluster.recover_nodes([0, 2], "--source-node", 0)
+    assert "WILL BE LOST: a survivor has seen version" in report
     assert list_stored_link_ids(cluster) == KEPT_LINK_IDS[:2]
     assert cluster.fetch_json(2)["link_count"] == 2
     diverged_paths = directory.glob("*/*.diverged")

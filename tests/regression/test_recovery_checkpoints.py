@@ -55,6 +55,23 @@ def test_recovery_continues_checkpoints_of_unreadable_logs(make_cluster, node_co
     assert cluster.fetch_json(nodes[-1])["total_cost"] == str(2 * LINK_COUNT + 1)
 
 
+def test_recovery_continues_checkpoints_after_the_end_of_a_lagging_log(make_cluster):
+    shard_node = 3
+    cluster = make_cluster(4, FLAGS, uses_proxy=False)
+    for node in range(4):
+        cluster.node_flags[node] = ["--role", "forest+shard" if node == shard_node else "log"]
+    cluster.start_and_wait(range(4))
+    cluster.wait_until_settled()
+    lagging_node = max({1, 2} - {cluster.find_leader(0)})
+    cluster.kill_nodes([lagging_node])
+    version = write_links_and_wait_for_truncation(cluster)
+    cluster.kill_nodes(range(4))
+
+    report = cluster.recover_nodes([lagging_node, shard_node])
+    check_links_and_write(cluster, lagging_node)
+    assert f"the links of version {version} are kept" in report
+
+
 def test_site_names_return_with_the_next_write_that_uses_them(make_cluster):
     cluster = make_cluster(1, FLAGS, uses_proxy=False)
     cluster.start_and_wait([0])

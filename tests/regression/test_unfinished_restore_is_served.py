@@ -6,14 +6,12 @@ import time
 
 import pytest
 from fault_cluster import wait_for_result
-from known_issues import check_promise, mark_known_issue
 from test_backup_commands import is_update_request, run_proxy
 
 LINK_COUNT = 40_000  # A request of 30,000 links, and one of 10,000.
-KNOWN_ISSUE = mark_known_issue("only the log records that a restore is unfinished")
 
 
-@pytest.mark.parametrize("is_damaged", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_damaged", [False, True])
 def test_unfinished_restore_stays_unreadable(make_cluster, tmp_path, is_damaged):
     source = make_cluster(1, uses_proxy=False)
     target = make_cluster(1, ["--checkpoint-interval", 0.5], uses_proxy=False)
@@ -45,7 +43,8 @@ def test_unfinished_restore_stays_unreadable(make_cluster, tmp_path, is_damaged)
         (target.get_data_directory(0) / "log/snapshot").write_bytes(b"damaged")
 
     plan = target.plan_recovery([0])
-    if is_damaged and plan.returncode != 0:
+    if is_damaged:
+        assert plan.returncode == 1 and "of an unfinished restore" in plan.stderr, plan.stdout
         return
     assert plan.returncode == 0, plan.stderr
     assert target.apply_plan(0).returncode == 0
@@ -56,4 +55,4 @@ def test_unfinished_restore_stays_unreadable(make_cluster, tmp_path, is_damaged)
         return (status == 200 or "restore" in str(body)) and (status, body)
 
     status, body = wait_for_result(has_result, "the node answers or reports the restore")
-    check_promise(status == 503, f"{status=} {body=}\n{plan.stdout}")
+    assert status == 503, f"{status=} {body=}\n{plan.stdout}"

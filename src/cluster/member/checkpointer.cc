@@ -6,6 +6,7 @@
 #include "io/diverged_file.h"
 #include "io/logging.h"
 #include "io/slot_checkpoint.h"
+#include "io/supported_protocols.h"
 #include "upgrade/checkpoints/checkpoint_comparison.h"
 
 namespace spantree {
@@ -85,6 +86,16 @@ std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind 
   return addresses;
 }
 
+std::optional<wire::History> GetCheckpointHistory(const ServiceContext& service,
+                                                  const LogBounds& bounds, Version version) {
+  std::optional<wire::History> history = service.GetOwnHistory();
+  if (history && service.protocol().active_version() >= kProtocolVersion7 &&
+      bounds.base_version > Version(0) && version < bounds.restored_version) {
+    history->set_restored_version(bounds.restored_version.value);
+  }
+  return history;
+}
+
 Checkpointer::Checkpointer(ServiceContext& service, CheckpointStore& store, std::string name,
                            std::optional<Slot> slot)
     : service_(service), store_(store), name_(std::move(name)), slot_(slot) {
@@ -107,6 +118,7 @@ void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
           50ms, lifetime_.Guard([this, callback] { FindRecoveryPoint(callback); }));
       return;
     }
+    start_bounds_ = *bounds;
     if (local_retry_time_ && service_.runtime().GetTime() < *local_retry_time_) {
       Download(*bounds, callback);
     } else {
@@ -220,7 +232,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
 
 void Checkpointer::AssembleSlot(const LogBounds& bounds, Callback<RecoveryPoint> callback) {
   assembly_ = std::make_unique<SlotAssembly>(
-      service_, store_.source_speeds(), *slot_, GetMinimumHeader(bounds),
+      service_, store_.source_speeds(), *slot_, bounds,
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (!header) {
           // The report of the failure cancels the resize.
@@ -327,7 +339,8 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
         fmt::format("{} needs {} bytes, and {} are free", name_, required_bytes, free_bytes));
   }
 
-  const std::optional<wire::History> history = service_.GetOwnHistory();
+  const std::optional<wire::History> history =
+      GetCheckpointHistory(service_, start_bounds_, state.version);
   if (!history) return;
   is_writing_ = true;
   written_bytes_ = std::make_shared<std::atomic<uint64_t>>(0);

@@ -18,6 +18,11 @@ namespace spantree {
 
 std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind service);
 
+// Returns the history to store in a checkpoint of `version`, or nullopt as GetOwnHistory does.
+// `bounds` may be as old as the replica's recovery point, since a restore makes it recover again.
+std::optional<wire::History> GetCheckpointHistory(const ServiceContext& service,
+                                                  const LogBounds& bounds, Version version);
+
 // Where a replica starts replaying the log.
 struct RecoveryPoint {
   CheckpointHeader GetHeader() const {
@@ -82,6 +87,7 @@ class Checkpointer {
   CheckpointStore& store_;
   const std::string name_;
   const std::optional<Slot> slot_;  // Absent for a forest replica.
+  LogBounds start_bounds_;          // Of the last search for a recovery point.
   CheckpointHeader claim_;
   bool is_due_ = false;
   uint64_t interval_updates_ = 0;

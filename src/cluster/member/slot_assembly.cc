@@ -8,11 +8,11 @@
 namespace spantree {
 
 SlotAssembly::SlotAssembly(ServiceContext& service, SourceSpeedTable& source_speeds, Slot slot,
-                           CheckpointHeader minimum, Callback<CheckpointHeader> callback)
+                           const LogBounds& bounds, Callback<CheckpointHeader> callback)
     : service_(service),
       source_speeds_(source_speeds),
       slot_(slot),
-      minimum_(minimum),
+      bounds_(bounds),
       callback_(std::move(callback)) {
   for (const Slot source : ListOverlappingSlots(slot, service.slot_count())) {
     const std::string name = GetSlotCheckpointName(service.placement(), source);
@@ -48,8 +48,8 @@ void SlotAssembly::DownloadSource(size_t index) {
   download_ = std::make_unique<CheckpointDownload>(
       service_.rpc(), source_speeds_,
       GetAddresses(FindSlotReplicas(service_.placement(), source.slot), ServiceKind::kShard),
-      source.name, minimum_, GetCheckpointMarginBytes(service_.options()),
-      std::bind_front(CheckSlotBlock, source.slot),
+      source.name, CheckpointHeader{Epoch(0), bounds_.truncated_version},
+      GetCheckpointMarginBytes(service_.options()), std::bind_front(CheckSlotBlock, source.slot),
       [this, index](const Result<CheckpointHeader>& header) {
         if (!header) return FinishAssembly(header);
         sources_[index].header = *header;
@@ -73,7 +73,8 @@ void SlotAssembly::ReadUpdates(size_t index) {
 }
 
 void SlotAssembly::WriteFile() {
-  const std::optional<wire::History> history = service_.GetOwnHistory();
+  const std::optional<wire::History> history =
+      GetCheckpointHistory(service_, bounds_, header_.version);
   if (!history) return FinishAssembly(Error{wire::NOT_FOUND, "the node has left its history"});
   FileSystem& files = service_.runtime().GetFileSystem();
   auto write_blocks = [&files, &context = service_.node_context(), slot = slot_, sources = sources_,

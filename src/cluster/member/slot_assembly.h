@@ -19,7 +19,7 @@ class SlotAssembly {
  public:
   // The errors are those of CheckpointDownload and of ReadSlotUpdates.
   SlotAssembly(ServiceContext& service, SourceSpeedTable& source_speeds, Slot slot,
-               CheckpointHeader minimum, Callback<CheckpointHeader> callback);
+               const LogBounds& bounds, Callback<CheckpointHeader> callback);
   ~SlotAssembly();
 
   // Changes with each chunk that is downloaded and each block that is read.
@@ -42,7 +42,7 @@ class SlotAssembly {
   ServiceContext& service_;
   SourceSpeedTable& source_speeds_;
   const Slot slot_;
-  const CheckpointHeader minimum_;
+  const LogBounds bounds_;
   Callback<CheckpointHeader> callback_;
   std::vector<Source> sources_;
   CheckpointHeader header_;  // Of the source with the highest version.
