@@ -208,13 +208,10 @@ class FileImport {
     return file_rows_ ? std::nullopt : std::optional(site_count - rows.row_count);
   }
 
-  // Of a pipe, enough rows to choose a bulk run. A user who has chosen both the mode and the size
-  // of the requests wants each one sent when it is complete.
+  // These rows of a pipe are validated before any is stored, and choose the mode.
   size_t GetPrefetchedRowCount() const {
     if (file_rows_) return 0;
-    if (options_.is_atomic) return kMaxUpdatesPerRequest + 1;
-    return options_.is_bulk ? options_.rows_per_request.value_or(kMinBulkRowCount)
-                            : kMinBulkRowCount;
+    return options_.is_atomic ? kMaxUpdatesPerRequest + 1 : options_.prefetched_row_count;
   }
 
   void WriteRows(const InputFile& input, CsvReader& reader) {

@@ -1,6 +1,7 @@
 // The arguments of `spantree import`, `apply` and `what-if`.
 #pragma once
 
+#include "client/bulk_writer.h"
 #include "format/csv_reader.h"
 #include "graph/check.h"
 
@@ -32,6 +33,7 @@ struct ImportOptions {
   bool restarts_job = false;
   uint64_t skipped_row_count = 0;
   std::optional<size_t> rows_per_request;
+  size_t prefetched_row_count = kMinBulkRowCount;  // Of a pipe.
   std::optional<bool> is_bulk;
   bool is_atomic = false;
 };

@@ -41,6 +41,10 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
       .add_option("--batch-rows", options.rows_per_request,
                   "Rows per atomic request; by default 100000, or 30000 in a bulk run")
       ->check(CLI::Range(size_t{1}, kMaxUpdatesPerRequest));
+  command
+      .add_option("--prefetch-rows", options.prefetched_row_count,
+                  "Rows of a pipe to validate before the first request; by default 1000000")
+      ->check(CLI::Range(uint64_t{1}, kMinBulkRowCount));
   command.add_flag_function(
       "--bulk,!--no-bulk", [&](int64_t count) { options.is_bulk = count > 0; },
       "Make the puts visible at the end, in one epoch; by default for a large input of puts");
@@ -53,7 +57,7 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
             options.rows_per_request = kMaxUpdatesPerRequest;
           },
           "Store the input as one request, or nothing; at most 1000000 rows")
-      ->excludes("--batch-rows", "--bulk");
+      ->excludes("--batch-rows", "--prefetch-rows", "--bulk");
 }
 
 void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string& description) {

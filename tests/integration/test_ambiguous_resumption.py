@@ -52,7 +52,7 @@ def test_named_job_resumes_after_other_updates(start_cluster, tmp_path):
     cluster = start_cluster(1)
     path = tmp_path / "graph.csv"
     path.write_text(format_path_graph(25) + "25,25,26,x\n")
-    command = ["import", "-", "--no-bulk", "--batch-rows", 10]
+    command = ["import", "-", "--no-bulk", "--batch-rows", 10, "--prefetch-rows", 10]
     assert "rows 1 to 20 were stored" in run_with_pipe(cluster, path, *command)[1]
     errors = run_with_pipe(cluster, path, *command, "--job", "east", "--restart")[1]
     assert "again, without --restart, to resume" in errors
@@ -70,7 +70,16 @@ def test_site_name_flags_are_part_of_the_job_key(start_cluster, tmp_path):
     path.write_text(format_path_graph(25) + "25,25,26,x\n")
     for flag in ("--no-site-names", "--site-names"):
         _, errors = run_with_pipe(
-            cluster, path, "import", "-", "--no-bulk", "--batch-rows", 10, flag
+            cluster,
+            path,
+            "import",
+            "-",
+            "--no-bulk",
+            "--batch-rows",
+            10,
+            "--prefetch-rows",
+            10,
+            flag,
         )
         assert "rows 1 to 20 were stored" in errors
 

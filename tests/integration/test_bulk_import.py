@@ -37,7 +37,17 @@ class PipedImport:
 
     def __init__(self, cluster):
         self._cluster = cluster
-        command = [BINARY, "import", "-", "--bulk", "--json", "--batch-rows", ROWS_PER_REQUEST]
+        command = [
+            BINARY,
+            "import",
+            "-",
+            "--bulk",
+            "--json",
+            "--batch-rows",
+            ROWS_PER_REQUEST,
+            "--prefetch-rows",
+            ROWS_PER_REQUEST,
+        ]
         command += ["--endpoints", ",".join(cluster.endpoints)]
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(

@@ -33,7 +33,9 @@ def test_malformed_row_stops_a_file_before_sending_and_a_pipe_at_its_request(
     assert 'line 27 (row 26): cost "x"' in result.stderr and "no row was stored" in result.stderr
     assert cluster.run_json_command("total")["version"] == 0
 
-    process = start_command(cluster, "import", "-", "--no-bulk", "--batch-rows", 10)
+    process = start_command(
+        cluster, "import", "-", "--no-bulk", "--batch-rows", 10, "--prefetch-rows", 10
+    )
     assert "rows 1 to 20 were stored" in process.communicate(text, TIMEOUT_S)[1]
     assert process.returncode == 1
     assert cluster.run_json_command("total")["version"] == 20

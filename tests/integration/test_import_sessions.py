@@ -17,7 +17,13 @@ HEADER = "site_a,site_b,cost,note\n"
 FIRST_BLOCK_ROW_COUNT = 5000
 # They fill exactly one request.
 REQUEST_ROW_COUNT = 2600
-REQUEST_FLAGS = ["--no-bulk", "--batch-rows", REQUEST_ROW_COUNT]
+REQUEST_FLAGS = [
+    "--no-bulk",
+    "--batch-rows",
+    REQUEST_ROW_COUNT,
+    "--prefetch-rows",
+    REQUEST_ROW_COUNT,
+]
 
 
 def format_numbered_rows(first_site, row_count):
@@ -106,7 +112,7 @@ def test_named_job_skips_only_the_rows_that_it_has_stored(start_cluster, tmp_pat
     cluster = start_cluster(1)
     path = tmp_path / "graph.csv"
     path.write_text(format_path_graph(25) + "25,25,26,x\n")
-    flags = ["--job", "nightly", "--no-bulk", "--batch-rows", 10]
+    flags = ["--job", "nightly", "--no-bulk", "--prefetch-rows", 1, "--batch-rows", 10]
     assert "rows 1 to 20 were stored" in run_with_pipe(cluster, path, "import", "-", *flags)[1]
 
     for text, expected in [

@@ -113,7 +113,7 @@ def test_invalid_last_row_of_a_pipe_stores_nothing(start_cluster):
 def test_atomic_command_does_not_resume_a_partly_stored_job(start_cluster):
     cluster = start_with_path(start_cluster, 1)
     text = format_reprices(2000, cost=1)
-    flags = ["--job", "prices", "--batch-rows", "1000", "--no-bulk"]
+    flags = ["--job", "prices", "--batch-rows", "1000", "--prefetch-rows", "1000", "--no-bulk"]
     assert run_with_pipe(cluster, text + "reprice,1,high\n" * 5000, "apply", *flags).returncode
     assert (version := get_version(cluster)) > PATH_LINK_COUNT
 

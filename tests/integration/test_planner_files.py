@@ -99,7 +99,17 @@ def test_same_command_resumes_without_repeating_a_row(start_cluster, tmp_path, s
 def test_named_job_resumes_a_pipe_and_can_be_restarted(start_cluster, tmp_path):
     cluster = start_cluster(1)
     path = tmp_path / "graph.csv"
-    command = ["apply", "-", "--job", "east", "--no-bulk", "--batch-rows", 10]
+    command = [
+        "apply",
+        "-",
+        "--job",
+        "east",
+        "--no-bulk",
+        "--batch-rows",
+        10,
+        "--prefetch-rows",
+        10,
+    ]
     path.write_text(format_path_graph(25) + "25,25,26,x\n")
     for flags, expected_version in [([], 20), ([], 20), (["--restart"], 40)]:
         assert 'cost "x"' in run_with_pipe(cluster, path, *command, *flags)[1]
@@ -113,7 +123,7 @@ def test_unnamed_pipe_resumes_only_on_request(start_cluster, tmp_path):
     cluster = start_cluster(1)
     path = tmp_path / "graph.csv"
     path.write_text(format_path_graph(25) + "\n" * (4 << 20) + "25,25,26,x\n")
-    command = ["import", "-", "--no-bulk", "--batch-rows", 10]
+    command = ["import", "-", "--no-bulk", "--batch-rows", 10, "--prefetch-rows", 10]
     assert "rows 1 to 20 were stored" in run_with_pipe(cluster, path, *command)[1]
     path.write_text(path.read_text().replace("x", "1"))
     errors = run_with_pipe(cluster, path, *command)[1]
@@ -146,8 +156,8 @@ def test_numbered_rows_do_not_replace_stored_links(start_cluster, tmp_path):
     [
         (25, [], 0),
         (25, ["--skip-rows", 20], 0),
-        (25, ["--bulk", "--batch-rows", 10], 20),
-        (25, ["--no-bulk", "--batch-rows", 10], 20),
+        (25, ["--bulk", "--batch-rows", 10, "--prefetch-rows", 10], 20),
+        (25, ["--no-bulk", "--batch-rows", 10, "--prefetch-rows", 10], 20),
         (1_000_025, [], 990_000),
     ],
 )

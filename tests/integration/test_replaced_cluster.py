@@ -47,7 +47,18 @@ def test_watch_continues_only_in_its_own_cluster(start_cluster, is_replaced):
 @pytest.mark.parametrize("is_replaced", [True, False])
 def test_interrupted_import_advises_to_skip_rows_only_in_their_cluster(start_cluster, is_replaced):
     cluster = start_cluster(1)
-    command = [BINARY, "import", "-", "--job", "", "--no-bulk", "--batch-rows", "1000"]
+    command = [
+        BINARY,
+        "import",
+        "-",
+        "--job",
+        "",
+        "--no-bulk",
+        "--batch-rows",
+        "1000",
+        "--prefetch-rows",
+        "1000",
+    ]
     command += ["--timeout", "2", "--endpoints", cluster.endpoints[0]]
     pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen(command, text=True, **pipes) as process:

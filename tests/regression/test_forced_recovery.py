@@ -452,7 +452,9 @@ def test_import_does_not_call_rows_stored_that_a_forced_recovery_has_lost(make_c
     cluster.kill_nodes([0])
     old_disk = cluster.copy_disk(0, "copy")
     cluster.start_and_wait([0])
-    command = cluster.make_command("import", "-", "--job", "", "--no-bulk", "--batch-rows", 100_000)
+    command = cluster.make_command(
+        "import", "-", "--job", "", "--no-bulk", "--batch-rows", 100_000, "--prefetch-rows", 100_000
+    )
     pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen(command, text=True, **pipes) as process:
         process.stdin.write("link_id,site_a,site_b,cost\n")

@@ -194,7 +194,18 @@ def test_python_client_reports_its_write_to_the_old_generation(generations):
 def test_import_stays_in_one_generation(generations, first_index):
     first, second = generations[first_index], generations[1 - first_index]
     second.kill_nodes([0])
-    command = [first.binary, "import", "-", "--no-bulk", "--batch-rows", "1000", "--timeout", "3"]
+    command = [
+        first.binary,
+        "import",
+        "-",
+        "--no-bulk",
+        "--batch-rows",
+        "1000",
+        "--prefetch-rows",
+        "1000",
+        "--timeout",
+        "3",
+    ]
     command += ["--endpoints", f"{first.get_endpoints()},{second.get_endpoints()}"]
     pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen(command, text=True, **pipes) as process:

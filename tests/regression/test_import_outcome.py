@@ -140,10 +140,12 @@ def test_rerun_of_an_atomic_file_ignores_its_final_blank_line(cluster, path):
     assert cluster.fetch_json(0)["version"] == 1
 
 
-@pytest.mark.parametrize("flag", ["--bulk", "--no-bulk"])
-def test_first_million_rows_of_a_pipe_are_validated_in_either_mode(cluster, flag):
-    rows = "".join(f"{index},1,2,3\n" for index in range(150_000))
-    text = f"link_id,site_a,site_b,cost\n{rows}150000,1,2,x\n"
-    result = cluster.run_command("import", "-", flag, input=text)
+@pytest.mark.parametrize("mode_flags", [[], ["--bulk"], ["--no-bulk"]], ids=str)
+@pytest.mark.parametrize("batch_flags", [[], ["--batch-rows=10000"]], ids=str)
+def test_first_million_rows_of_a_pipe_are_validated_in_any_mode(cluster, mode_flags, batch_flags):
+    rows = "".join(f"{index},1,2,3\n" for index in range(300_000))
+    text = f"link_id,site_a,site_b,cost\n{rows}300000,1,2,x\n"
+    result = cluster.run_command("import", "-", *mode_flags, *batch_flags, input=text)
     assert result.returncode == 1 and "no row was stored" in result.stderr
-    assert cluster.fetch_json(0, "/v1/status")["version"] == 0
+    cluster.put_link(0, 0)  # It ends a bulk run.
+    assert cluster.fetch_json(0)["version"] == 1

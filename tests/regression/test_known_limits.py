@@ -95,26 +95,3 @@ def test_small_shard_node_accepts_a_large_request_that_fits(make_cluster):
     assert "error" not in reply and peak_mib <= small_limit_mib
     reply, _ = delete_links_outside_the_tree(small_limit_mib)
     check_promise("error" not in reply, f"large nodes peak at {peak_mib} MiB, but: {reply}")
-
-
-@pytest.mark.parametrize(
-    "flags",
-    [
-        [],
-        *(
-            pytest.param([flag], marks=mark_known_issue("each complete request is sent at once"))
-            for flag in ("--bulk", "--no-bulk")
-        ),
-    ],
-    ids=["default", "bulk", "no_bulk"],
-)
-def test_pipe_with_an_invalid_row_among_its_first_million_stores_nothing(make_cluster, flags):
-    cluster = make_cluster(1, uses_proxy=False)
-    cluster.start_and_wait([0])
-    rows = "".join(f"{link_id},{link_id},{link_id + 1},5\n" for link_id in range(1, 300_000))
-    text = f"link_id,site_a,site_b,cost\n{rows}0,1,2,NULL\n"
-    result = cluster.run_command("import", "-", "--batch-rows", 10_000, *flags, input=text)
-    assert result.returncode == 1 and "NULL" in result.stderr
-    cluster.put_link(0, 0)  # It ends a bulk run.
-    version = cluster.fetch_json(0)["version"]
-    check_promise(version == 1, f"{version - 1} rows were stored: {result.stderr}")

@@ -13,7 +13,9 @@ def format_rows(link_ids):
 def test_import_reports_its_lost_requests(make_cluster):
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])
-    command = cluster.make_command("import", "-", "--no-bulk", "--batch-rows", 20_000)
+    command = cluster.make_command(
+        "import", "-", "--no-bulk", "--batch-rows", 20_000, "--prefetch-rows", 20_000
+    )
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as process:

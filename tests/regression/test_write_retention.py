@@ -126,7 +126,7 @@ def test_status_of_a_leftover_node_does_not_confirm_rows_for_a_new_cluster(make_
 
 def test_incomplete_import_does_not_call_unconfirmed_rows_stored(proxy):
     proxy.retention, proxy.failing_target = "unknown", "sequence=2"
-    flags = ["--job=", "--no-bulk", "--batch-rows=3"]
+    flags = ["--job=", "--no-bulk", "--batch-rows=3", "--prefetch-rows=3"]
     errors = proxy.run_failing_command("import", "-", *flags, text=GRAPH + "4,4,5,8\n")
     assert "rows 1 to 3 were acknowledged" in errors
     assert_retention(errors, "unknown")
