@@ -20,6 +20,10 @@ Callback<wire::Message> DecodeReply(Callback<Value> callback, Decoder decode) {
   };
 }
 
+Callback<wire::Message> DecodeDeltaReply(Epoch epoch, Callback<Epoch> callback) {
+  return DecodeReply(std::move(callback), [epoch](const wire::LogMessage&) { return epoch; });
+}
+
 std::optional<Error> ValidateWrite(const WriteRequest& request) {
   if ((request.update_count == 0 && !request.source_offset) ||
       request.update_count > kMaxUpdatesPerRequest) {
@@ -161,36 +165,64 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   propose();
 }
 
+// The leader is no relay, because it sends one copy to the subscribers. This node sends one too.
+std::vector<NodeId> LogClient::ListRelays() const {
+  std::vector<NodeId> nodes(members().voters().begin(), members().voters().end());
+  std::erase_if(nodes, [self = rpc_.runtime().GetAddress().node, leader = leader()](NodeId node) {
+    return node == self || node == leader;
+  });
+  return nodes;
+}
+
+// With a single relay, its failure would delay every payload until the leader fetches it.
+bool LogClient::CanStreamPayload(size_t byte_count) const {
+  return byte_count >= exchange_.options().min_proposal_bytes && byte_count <= max_stream_bytes_ &&
+         leader() && leader() != rpc_.runtime().GetAddress().node && ListRelays().size() >= 2;
+}
+
+void LogClient::StreamPayload(wire::Proposal& proposal, std::span<const NodeId> forest_nodes,
+                              Callback<wire::Message>& callback) {
+  const Address self = rpc_.runtime().GetAddress();
+  std::vector<NodeId> nodes = ListRelays();
+  const size_t relay_count = nodes.size();
+  for (const NodeId node : ListLogMembers(members())) {
+    if (node != self.node && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  }
+  const wire::StreamRange range =
+      exchange_.CreateStream(std::exchange(*GetProposedPayload(proposal), {}));
+  exchange_.SendStream(range,
+                       {MakeRelayGroup(ServiceKind::kLog, nodes, relay_count),
+                        MakeRelayGroup(ServiceKind::kGateway, forest_nodes, forest_nodes.size())});
+  if (IsLogMember(members(), self.node))
+    exchange_.SendChunks(range, {self.node, ServiceKind::kLog});
+  *proposal.mutable_reference() = range;
+  proposal.set_source_node(self.node);
+  proposal.set_source_service(static_cast<uint32_t>(self.service));
+  callback = [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
+    exchange_.cache().RemoveChunksThrough(range);
+    callback(std::move(reply));
+  };
+}
+
 // The followers relay a large payload to all members, and the leader gets a reference.
 void LogClient::ProposePayload(wire::Message message, CallKind kind,
                                Callback<wire::Message> callback, AbandonmentCheck is_abandoned) {
   wire::Proposal& proposal = *message.mutable_log()->mutable_proposal();
-  std::string& payload = *GetProposedPayload(proposal);
-  const Address self = rpc_.runtime().GetAddress();
-  const std::optional<NodeId> leader = leader_caller_.leader();
-  if (payload.size() < exchange_.options().min_proposal_bytes ||
-      payload.size() > max_stream_bytes_ || !leader || IsLogMember(members(), self.node) ||
-      members().voters_size() < 3) {
-    return leader_caller_.Call(std::move(message), kind, std::move(callback),
-                               std::move(is_abandoned));
-  }
-  // The leader is no relay, because it sends one copy to the subscribers.
-  std::vector<NodeId> nodes = ListLogMembers(members());
-  const auto other_nodes = std::ranges::stable_partition(
-      nodes, [&](NodeId node) { return node != leader && IsVoter(members(), node); });
-  const wire::StreamRange range = exchange_.CreateStream(std::exchange(payload, {}));
-  exchange_.SendStream(
-      range, {MakeRelayGroup(ServiceKind::kLog, nodes, nodes.size() - other_nodes.size())});
-  *proposal.mutable_reference() = range;
-  proposal.set_source_node(self.node);
-  proposal.set_source_service(static_cast<uint32_t>(self.service));
-  leader_caller_.Call(
-      std::move(message), kind,
-      [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
+  if (CanStreamPayload(GetProposedPayload(proposal)->size())) StreamPayload(proposal, {}, callback);
+  leader_caller_.Call(std::move(message), kind, std::move(callback), std::move(is_abandoned));
+}
+
+void LogClient::ReceivePayload(Address source, const wire::StreamRange& range,
+                               Callback<std::string> callback) {
+  wire::Message message;
+  *message.mutable_log()->mutable_proposal()->mutable_reference() = range;
+  exchange_.resolver().ResolveMessage(
+      source, std::move(message),
+      [this, range, callback = std::move(callback)](Result<wire::Message> resolved) {
         exchange_.cache().RemoveChunksThrough(range);
-        callback(std::move(reply));
-      },
-      std::move(is_abandoned));
+        if (!resolved) return callback(resolved.error());
+        callback(std::move(*GetProposedPayload(*resolved->mutable_log()->mutable_proposal())));
+      });
 }
 
 void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
@@ -209,7 +241,7 @@ void LogClient::StartRestore(const wire::Restore& restore, Callback<wire::Restor
                       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::restore)));
 }
 
-void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
+wire::Message LogClient::EncodeDelta(DeltaRecord delta) const {
   wire::Message message;
   wire::DeltaRecord& record = *message.mutable_log()->mutable_proposal()->mutable_delta();
   record.set_epoch(delta.epoch.value);
@@ -223,9 +255,23 @@ void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
     message.mutable_log()->mutable_proposal()->set_term(
         witness_->GetHistory().last_position().term());
   }
-  ProposePayload(std::move(message), CallKind::kIdempotentWrite,
-                 DecodeReply(std::move(callback),
-                             [epoch = delta.epoch](const wire::LogMessage&) { return epoch; }));
+  return message;
+}
+
+void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
+  Callback<wire::Message> handle_reply = DecodeDeltaReply(delta.epoch, std::move(callback));
+  ProposePayload(EncodeDelta(std::move(delta)), CallKind::kIdempotentWrite,
+                 std::move(handle_reply));
+}
+
+wire::StreamRange LogClient::StreamDelta(DeltaRecord delta, std::span<const NodeId> forest_nodes,
+                                         Callback<Epoch> callback) {
+  Callback<wire::Message> handle_reply = DecodeDeltaReply(delta.epoch, std::move(callback));
+  wire::Message message = EncodeDelta(std::move(delta));
+  StreamPayload(*message.mutable_log()->mutable_proposal(), forest_nodes, handle_reply);
+  wire::StreamRange range = message.log().proposal().reference();
+  leader_caller_.Call(std::move(message), CallKind::kIdempotentWrite, std::move(handle_reply));
+  return range;
 }
 
 void LogClient::ReadBounds(Callback<LogBounds> callback) {

@@ -133,6 +133,15 @@ class LogClient {
   // Commits `delta` if the last epoch is delta.epoch - 1; otherwise the error is STALE_EPOCH. After
   // any other error the outcome is unknown. Its updates and its base epoch must be committed.
   void CommitDelta(DeltaRecord delta, Callback<Epoch> callback);
+  // True if the followers would relay a write or delta of this size to all members.
+  bool CanStreamPayload(size_t byte_count) const;
+  // As CommitDelta, but the relays also pass the payload to the forest services of `forest_nodes`,
+  // which get it from ReceivePayload with the returned range. Requires CanStreamPayload.
+  wire::StreamRange StreamDelta(DeltaRecord delta, std::span<const NodeId> forest_nodes,
+                                Callback<Epoch> callback);
+  // Waits for the chunks of `range`, and fetches the missing ones from `source`.
+  void ReceivePayload(Address source, const wire::StreamRange& range,
+                      Callback<std::string> callback);
   // Linearizable: the bounds include everything committed before this call. Concurrent calls are
   // batched. Fails with UNAVAILABLE within 0.5 s if no majority is reachable.
   void ReadBounds(Callback<LogBounds> callback);
@@ -147,6 +156,12 @@ class LogClient {
  private:
   void ProposePayload(wire::Message message, CallKind kind, Callback<wire::Message> callback,
                       AbandonmentCheck is_abandoned = nullptr);
+  wire::Message EncodeDelta(DeltaRecord delta) const;
+  // Replaces the payload of `proposal` by a reference. The stream ends with `callback`.
+  void StreamPayload(wire::Proposal& proposal, std::span<const NodeId> forest_nodes,
+                     Callback<wire::Message>& callback);
+  // The voters that relay this client's streams.
+  std::vector<NodeId> ListRelays() const;
   void AddSubscription(const ReadRequest& request, wire::Message& message) const;
   void SendBoundsRequest();
   // The parameters are those of ReadRequest.

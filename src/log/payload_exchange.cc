@@ -41,13 +41,17 @@ void PayloadExchange::SendStream(const wire::StreamRange& range,
   }
 }
 
+void PayloadExchange::SendChunks(const wire::StreamRange& range, Address destination) {
+  for (const auto& cached : cache_.FindChunks(range)) {
+    rpc_.runtime().Send(destination, MakeChunkMessage(MakeChunk(cached)));
+  }
+}
+
 bool PayloadExchange::HandleMessage(const Caller& caller, wire::LogMessage& message) {
   Runtime& runtime = rpc_.runtime();
   if (message.has_chunk_request()) {
     for (const wire::StreamRange& range : message.chunk_request().ranges()) {
-      for (const auto& cached : cache_.FindChunks(range)) {
-        runtime.Send(caller.address, MakeChunkMessage(MakeChunk(cached)));
-      }
+      SendChunks(range, caller.address);
     }
     rpc_.Reply(caller, {});
     return true;

@@ -31,6 +31,8 @@ class PayloadExchange {
   wire::StreamRange CreateStream(std::string_view bytes);
   // Sends the cached chunks of `range` to the nonempty groups of `route`.
   void SendStream(const wire::StreamRange& range, std::initializer_list<wire::RelayGroup> route);
+  // Sends them to one service, without a relay or flow control.
+  void SendChunks(const wire::StreamRange& range, Address destination);
   // Returns false unless `message` is a chunk or a request for chunks.
   bool HandleMessage(const Caller& caller, wire::LogMessage& message);
 

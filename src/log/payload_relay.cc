@@ -1,11 +1,16 @@
 #include "log/payload_relay.h"
 
+#include <ranges>
+
 namespace spantree {
 namespace {
 
 // With fewer unacknowledged chunks, the receivers omit their receipts.
 constexpr size_t kMinCongestedChunkCount = 6;
 constexpr size_t kMaxSubscriberBacklogBytes = 2 << 20;
+// Per relay. A slow node delays no burst up to this size. It still limits a longer stream, since it
+// would otherwise fall behind and get everything twice.
+constexpr size_t kMaxSlowNodeBacklogBytes = 2 << 20;
 
 }  // namespace
 
@@ -64,6 +69,9 @@ std::optional<NodeId> PayloadRelay::ChooseRelay(Queue& queue, const wire::RelayG
   std::optional<NodeId> relay;
   size_t min_count = kMaxUnacknowledgedChunks;
   const size_t first_index = queue.next_relay_index;
+  const bool has_fast_relay = std::ranges::any_of(
+      group.nodes() | std::views::take(group.relay_count()),
+      [this](NodeId node) { return !monitor_.IsSlow(node) && !monitor_.IsFailed(node); });
   for (size_t index = first_index; index < first_index + group.relay_count(); ++index) {
     // Different senders start at different relays.
     const NodeId node = group.nodes(
@@ -71,6 +79,7 @@ std::optional<NodeId> PayloadRelay::ChooseRelay(Queue& queue, const wire::RelayG
     const auto entry = queue.unacknowledged_counts.find(node);
     const size_t count = entry == queue.unacknowledged_counts.end() ? 0 : entry->second;
     if (count >= min_count || monitor_.IsFailed(node)) continue;
+    if (has_fast_relay && monitor_.IsSlow(node)) continue;
     min_count = count;
     relay = node;
     queue.next_relay_index = index + 1;
@@ -98,6 +107,9 @@ void PayloadRelay::ForwardChunk(const Caller& caller, wire::PayloadChunk& chunk)
   for (const NodeId node : route[0].nodes()) {
     if (node == self.node || monitor_.IsFailed(node)) {
       count_receipt();
+    } else if (monitor_.IsSlow(node) && slow_node_bytes_ < kMaxSlowNodeBacklogBytes) {
+      SendToSlowNode({node, self.service}, chunk);
+      count_receipt();
     } else if (chunk.needs_receipts()) {
       rpc_.Call({node, self.service}, MakeChunkMessage(chunk), monitor_.timeouts().failure_timeout,
                 lifetime_.Guard(count_receipt));
@@ -106,6 +118,14 @@ void PayloadRelay::ForwardChunk(const Caller& caller, wire::PayloadChunk& chunk)
       count_receipt();
     }
   }
+}
+
+void PayloadRelay::SendToSlowNode(Address destination, const wire::PayloadChunk& chunk) {
+  slow_node_bytes_ += chunk.content().size();
+  rpc_.Call(destination, MakeChunkMessage(chunk), monitor_.timeouts().failure_timeout,
+            lifetime_.Guard([this, byte_count = chunk.content().size()](auto&&...) {
+              slow_node_bytes_ -= byte_count;
+            }));
 }
 
 void PayloadRelay::AcknowledgeRelayedChunk(const Caller& caller) {

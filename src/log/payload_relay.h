@@ -3,8 +3,8 @@
 // the rest of that group and to one relay of the next.
 //
 // A relay gets further chunks as it acknowledges earlier ones, so its share follows its speed, and
-// a dead one loses at most one window. Nothing is sent twice: see log/payload_resolver.h.
-// Single-threaded.
+// a dead one loses at most one window. A slow node relays only if no other can. Nothing is sent
+// twice: see log/payload_resolver.h. Single-threaded.
 //
 // Under load, a relay acknowledges only after its group has, and while few chunks await the next
 // group. So the backlog of an overload stays at the source, and not in the sockets.
@@ -52,6 +52,7 @@ class PayloadRelay {
     size_t next_relay_index = 0;
   };
 
+  void SendToSlowNode(Address destination, const wire::PayloadChunk& chunk);
   void AcknowledgeRelayedChunk(const Caller& caller);
   void SendDueAcknowledgements();
   void SendQueuedChunks(ServiceKind service);
@@ -61,6 +62,7 @@ class PayloadRelay {
   FailureMonitor& monitor_;
   const size_t max_queue_bytes_;
   std::map<ServiceKind, Queue> queues_;
+  size_t slow_node_bytes_ = 0;  // Sent to slow nodes, without a receipt so far.
   std::vector<Caller> unanswered_callers_;
   Lifetime lifetime_;
 };

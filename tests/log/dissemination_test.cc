@@ -177,6 +177,32 @@ TEST_P(DisseminationTest, SubscriberThatStopsReadingGetsNoChunksUntilItHasCaught
   EXPECT_GT(sent_bytes[node], payload_bytes / 2);  // It relays again.
 }
 
+TEST_P(DisseminationTest, SlowNodesRelayNothing) {
+  cluster.SetSlowNodes({follower, subscribers[0]});
+  for (int index = 0; index < 20; ++index) WriteAndRead();
+  for (const NodeId node : {follower, subscribers[0]}) {
+    EXPECT_LT(sent_bytes[node], payload_bytes / 50) << "node=" << node;
+    EXPECT_LT(received_bytes[node], 1.1 * payload_bytes) << "node=" << node;
+  }
+}
+
+TEST_P(DisseminationTest, SlowNodesRelayIfAllAreSlow) {
+  cluster.SetSlowNodes({cluster.members().begin(), cluster.members().end()});
+  for (int index = 0; index < 20; ++index) WriteAndRead();
+  EXPECT_LT(sent_bytes[leader], 1.3 * payload_bytes);
+}
+
+TEST(LargeDeltaTest, CommitDoesNotWaitForTheReceiptsOfASlowFollower) {
+  LogCluster cluster(5);
+  const NodeId follower = cluster.GetOtherMember(cluster.WaitForLeader());
+  ASSERT_TRUE(cluster.CommitDelta(1, 0));
+  cluster.SetSlowNodes({follower});
+  cluster.GetMachine(follower).Pause();
+  const Duration start_time = cluster.world().GetTime();
+  ASSERT_TRUE(cluster.CommitDelta(2, 0, std::string(5 << 20, 'x')));
+  EXPECT_LT(cluster.world().GetTime() - start_time, 40ms);
+}
+
 class SmallRoundTest : public DisseminationTest {};
 INSTANTIATE_TEST_SUITE_P(, SmallRoundTest, testing::Values(6'000));
 

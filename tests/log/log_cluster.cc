@@ -140,6 +140,15 @@ LogClient& LogCluster::GetClient() {
   return dynamic_cast<ClientService&>(service).client;
 }
 
+void LogCluster::SetSlowNodes(const std::set<NodeId>& nodes) {
+  for (const NodeId member : members_) {
+    Service& service = *GetMachine(member).FindService(ServiceKind::kLog);
+    dynamic_cast<MemberService&>(service).monitor.SetSlowNodes(nodes);
+  }
+  Service& service = *GetMachine(GetClientNode()).FindService(ServiceKind::kGateway);
+  dynamic_cast<ClientService&>(service).monitor.SetSlowNodes(nodes);
+}
+
 NodeId LogCluster::AddSubscriber() {
   const NodeId node = GetClientNode() + ++subscriber_count_;
   world_.AddMachine({ServiceKind::kForest, ServiceKind::kGateway}, [this](Runtime& runtime) {

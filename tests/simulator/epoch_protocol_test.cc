@@ -268,6 +268,98 @@ TEST(EpochProtocolTest, LargeDeltaIsBroadcastInStripesAndOmittedByTheLog) {
   EXPECT_GT(omitted_count, 0);
 }
 
+// Five log members and three forest replicas. Every write and delta is large.
+class StreamedDeltaTest : public testing::Test {
+ protected:
+  static ClusterConfig MakeConfig() {
+    auto config = MakeScenarioConfig(MakeSeparateRoles(5, 3, 3));
+    config.options.log.relay = {.min_proposal_bytes = 1, .max_chunk_bytes = 16};
+    return config;
+  }
+
+  // Drops the messages for which `is_lost` is true. Returns the bytes of the proposed deltas.
+  uint64_t CommitRequests(const std::function<bool(const Envelope&)>& is_lost) {
+    scenario.world().RunFor(1s);  // For the list of the serving replicas.
+    uint64_t delta_bytes = 0;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      const wire::Message& message = envelope.message;
+      // A delta without tree changes is empty, and so is not streamed.
+      EXPECT_EQ(message.cluster().delta_proposal().payload(), "");
+      if (message.log().proposal().has_delta()) {
+        delta_bytes += message.log().proposal().reference().byte_count();
+      }
+      if (envelope.sender.service == ServiceKind::kForest) {
+        forest_sent_bytes += message.log().chunk().content().size();
+      }
+      omitted_count += std::ranges::count_if(message.log().read_reply().deltas(),
+                                             &wire::DeltaRecord::omits_payload);
+      return is_lost(envelope) ? Verdict::kDrop : Verdict::kDeliver;
+    });
+    scenario.CommitRandomRequests(20);
+    scenario.world().RunFor(1s);
+    scenario.cluster().SetMessageFilter(nullptr);
+    scenario.CheckAllLinks();
+    return delta_bytes;
+  }
+
+  Scenario scenario{MakeConfig()};
+  uint64_t forest_sent_bytes = 0;
+  uint64_t omitted_count = 0;
+};
+
+TEST_F(StreamedDeltaTest, CoordinatorSendsOneCopyForTheLogAndTheForestReplicas) {
+  const uint64_t delta_bytes = CommitRequests([](const Envelope&) { return false; });
+  EXPECT_GT(delta_bytes, 0);
+  EXPECT_EQ(forest_sent_bytes, delta_bytes);
+  // The coordinator accounts for 20. The other replicas usually have a delta before its commit.
+  EXPECT_GT(omitted_count, 40);
+}
+
+TEST_F(StreamedDeltaTest, ReplicasThatGetNoChunkReadTheDeltaFromTheLog) {
+  std::set<uint64_t> delta_streams;
+  size_t lost_count = 0;
+  CommitRequests([&](const Envelope& envelope) {
+    if (!envelope.message.log().has_chunk()) return false;
+    const uint64_t stream = envelope.message.log().chunk().stream();
+    if (envelope.sender.service == ServiceKind::kForest) delta_streams.insert(stream);
+    const bool is_lost =
+        delta_streams.contains(stream) && envelope.destination.service == ServiceKind::kForest;
+    lost_count += is_lost;
+    return is_lost;
+  });
+  EXPECT_GT(lost_count, 0);
+}
+
+TEST(StreamedWriteTest, GatewayOfAFollowerSendsOneCopyAndReceivesNone) {
+  auto config = MakeScenarioConfig(MakeSeparateRoles(5, 3, 3));
+  config.options.log.relay = {.min_proposal_bytes = 1, .max_chunk_bytes = 16};
+  Scenario scenario(config);
+  const NodeId follower = (scenario.monitor().status().leader + 1) % 5;
+  uint64_t write_bytes = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::LogMessage& message = envelope.message.log();
+    if (message.proposal().has_write()) write_bytes += message.proposal().reference().byte_count();
+    if (envelope.sender.node != envelope.destination.node) {
+      if (envelope.sender.node == follower) sent_bytes += message.chunk().content().size();
+      if (envelope.destination.node == follower) received_bytes += message.chunk().content().size();
+    }
+    // Only the write is to be streamed.
+    const bool is_of_delta = envelope.sender.service == ServiceKind::kForest &&
+                             (message.has_chunk() || message.proposal().has_delta());
+    return is_of_delta ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.StartWrites(follower, 5);
+  scenario.world().RunFor(200ms);
+  scenario.cluster().SetMessageFilter(nullptr);
+  EXPECT_GT(write_bytes, 0);
+  EXPECT_EQ(sent_bytes, write_bytes);
+  EXPECT_EQ(received_bytes, 0);
+  scenario.world().RunFor(3s);
+  scenario.CheckAllLinks();
+}
+
 TEST(EpochProtocolTest, CellReplacesCoordinatorWithoutShardsAndHandsBack) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 8, 3)));
   constexpr NodeId kCandidate = kFirstForest + 3;

@@ -14,8 +14,18 @@ void DeltaRelay::ProposeDelta(const wire::AttemptId& attempt, std::string payloa
   *proposal.mutable_attempt() = attempt;
   proposal.set_coordinator(context_.node);
   proposal.set_payload(std::move(payload));
-  BroadcastProposal(message);
+  // A second copy for the forest replicas would halve the rate of both on this node's link.
+  const bool is_streamed = context_.can_stream_delta(proposal.payload().size());
+  stream_receivers_ = is_streamed ? ListReceivers() : std::vector<NodeId>();
+  if (!is_streamed) BroadcastProposal(message);
   context_.actions.emplace_back(PrepareAction{std::move(proposal)});
+}
+
+std::vector<NodeId> DeltaRelay::ListReceivers() const {
+  std::vector<NodeId> nodes = context_.topology.serving_nodes;
+  std::erase_if(
+      nodes, [this](NodeId node) { return node == context_.node || !context_.is_available(node); });
+  return nodes;
 }
 
 void DeltaRelay::BroadcastProposal(const wire::Message& message) {
@@ -25,9 +35,7 @@ void DeltaRelay::BroadcastProposal(const wire::Message& message) {
            context_.options.min_broadcast_saving_bytes;
   };
   // One failed relay makes all miss the broadcast. They then read the delta from the log.
-  std::vector<NodeId> nodes = topology.serving_nodes;
-  std::erase_if(
-      nodes, [this](NodeId node) { return node == context_.node || !context_.is_available(node); });
+  std::vector<NodeId> nodes = ListReceivers();
   if (count_stripes(topology.cells.size()) == 0) {
     // The next epoch waits for the cells, so they get a small delta in one hop.
     std::vector<NodeId> cells = topology.cells;
@@ -47,11 +55,13 @@ void DeltaRelay::AdvanceState() {
   if (context_.now < commit_time_) return;
   commit_time_ = TimePoint::max();
   has_sent_commit_ = true;
-  context_.actions.emplace_back(CommitAction{delta_});
+  context_.actions.emplace_back(
+      CommitAction{delta_, std::exchange(stream_receivers_, {}), attempt_});
 }
 
 void DeltaRelay::StartCommit() {
   const bool is_own = delta_->coordinator == context_.node;
+  if (!is_own) stream_receivers_.clear();
   attempt_ = MakeAttemptId(*context_.forest.view, delta_->version);
   const auto rank = static_cast<int>(context_.topology.GetRank(context_.node));
   commit_time_ = context_.now +

@@ -22,6 +22,7 @@ class DeltaRelay {
   TimePoint GetDeadline() const { return delta_ ? commit_time_ : TimePoint::max(); }
 
  private:
+  std::vector<NodeId> ListReceivers() const;
   void BroadcastProposal(const wire::Message& message);
   void StartCommit();
 
@@ -29,6 +30,7 @@ class DeltaRelay {
   std::shared_ptr<const DeltaRecord> delta_;  // The pending delta, until it is committed.
   wire::AttemptId attempt_;                   // Of `delta_`.
   TimePoint commit_time_;                     // TimePoint::max() during a call.
+  std::vector<NodeId> stream_receivers_;  // Of this coordinator's delta, until its first commit.
   bool has_sent_commit_ = false;
 };
 

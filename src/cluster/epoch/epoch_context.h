@@ -40,6 +40,9 @@ struct PrepareAction {
 // A success is passed to DeltaPipeline::ConfirmDelta, an error to EpochProtocol::HandleCommitError.
 struct CommitAction {
   std::shared_ptr<const DeltaRecord> delta;
+  // The forest replicas that get the delta of `attempt` from the log's relays.
+  std::vector<NodeId> stream_receivers;
+  wire::AttemptId attempt;
 };
 
 using EpochAction =
@@ -90,6 +93,8 @@ struct EpochContext {
   EpochTopology topology;
   TimePoint now;  // Of the current event.
   std::vector<EpochAction> actions;
+  // True if a CommitAction for a delta of that many bytes may now have stream receivers.
+  std::function<bool(size_t)> can_stream_delta = [](size_t) { return false; };
 };
 
 }  // namespace spantree

@@ -3,6 +3,7 @@
 #include "cluster/member/stage_timer.h"
 #include "cluster/topology/epoch_memory.h"
 #include "cluster/topology/sizing.h"
+#include "io/supported_protocols.h"
 #include "rpc/broadcast.h"
 
 namespace spantree {
@@ -22,6 +23,7 @@ EpochDriver::EpochDriver(ServiceContext& service, ForestReplica& replica)
       replica_(replica),
       context_{service.node(), service.options(), replica.pipeline().state(),
                std::bind_front(&EpochDriver::IsAvailable, this)} {
+  context_.can_stream_delta = std::bind_front(&EpochDriver::CanStreamDelta, this);
   for (const auto& [computation, name] : kComputationMetrics)
     computation_durations_[computation] = {};
   UpdateTopology();
@@ -51,9 +53,31 @@ void EpochDriver::HandleMessage(const Caller& caller, wire::ClusterMessage messa
   if (message.has_delta_proposal()) {
     return replica_.AddProposal(std::move(*message.mutable_delta_proposal()));
   }
+  if (message.has_streamed_delta_proposal()) {
+    return ReceiveDelta(caller.address, message.streamed_delta_proposal());
+  }
   if (message.has_epoch_request())
     replica_.pipeline().ConfirmBase(message.epoch_request().attempt());
   RunEvent([&] { protocol_.HandleMessage(caller, std::move(message)); });
+}
+
+// After an error the replica reads the delta from the log.
+void EpochDriver::ReceiveDelta(Address coordinator, const wire::StreamedDeltaProposal& streamed) {
+  const auto add_proposal = [this, coordinator,
+                             attempt = streamed.attempt()](Result<std::string> payload) {
+    if (!payload) return;
+    wire::DeltaProposal proposal;
+    *proposal.mutable_attempt() = attempt;
+    proposal.set_coordinator(coordinator.node);
+    proposal.set_payload(std::move(*payload));
+    replica_.AddProposal(std::move(proposal));
+  };
+  service_.log().ReceivePayload(coordinator, streamed.reference(), lifetime_.Guard(add_proposal));
+}
+
+bool EpochDriver::CanStreamDelta(size_t byte_count) const {
+  return service_.protocol().active_version() >= kProtocolVersion7 &&
+         service_.log().CanStreamPayload(byte_count);
 }
 
 // An action on the replica leads to a nested call.
@@ -99,11 +123,21 @@ void EpochDriver::PerformAction(PrepareAction action) {
 }
 
 void EpochDriver::PerformAction(const CommitAction& action) {
-  service_.log().CommitDelta(
-      *action.delta, lifetime_.Guard([this, delta = action.delta](const Result<Epoch>& result) {
+  const auto handle_result =
+      lifetime_.Guard([this, delta = action.delta](const Result<Epoch>& result) {
         if (result) return replica_.pipeline().ConfirmDelta(delta);
         RunEvent([&] { protocol_.HandleCommitError(delta, result.error()); });
-      }));
+      });
+  if (action.stream_receivers.empty() || !CanStreamDelta(action.delta->payload.size())) {
+    return service_.log().CommitDelta(*action.delta, handle_result);
+  }
+  wire::Message message;
+  auto& proposal = *message.mutable_cluster()->mutable_streamed_delta_proposal();
+  *proposal.mutable_attempt() = action.attempt;
+  *proposal.mutable_reference() =
+      service_.log().StreamDelta(*action.delta, action.stream_receivers, handle_result);
+  Broadcast(service_.runtime(), action.stream_receivers, ServiceKind::kForest, message,
+            /*stripe_count=*/0);
 }
 
 void EpochDriver::ScheduleTimer() {

@@ -22,6 +22,8 @@ class EpochDriver {
   void FillReport(wire::ServiceReport& report);
 
  private:
+  void ReceiveDelta(Address coordinator, const wire::StreamedDeltaProposal& streamed);
+  bool CanStreamDelta(size_t byte_count) const;
   void RunEvent(const Task& event);
   void PerformAction(SendAction action);
   void PerformAction(const BroadcastAction& action);
