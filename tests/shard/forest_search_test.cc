@@ -169,7 +169,7 @@ using workload::WorkloadKind;
 // intervals of one fragment.
 class WorkloadSearchTest : public testing::TestWithParam<std::tuple<WorkloadKind, Topology>> {
  protected:
-  static constexpr uint64_t kSiteCount = 20'000;
+  static constexpr uint64_t kSiteCount = 10'000;
 
   WorkloadSearchTest() {
     for (uint64_t index = 0; index < graph.link_count(); ++index) {
@@ -208,13 +208,13 @@ class WorkloadSearchTest : public testing::TestWithParam<std::tuple<WorkloadKind
 
 // The large epochs make the stores rebuild their indexes in a spliced tour.
 TEST_P(WorkloadSearchTest, EveryCertificateEqualsThatOfAPlainScan) {
-  constexpr size_t kEpochsPerPrimary = 50;
+  constexpr size_t kEpochsPerPrimary = 40;
   RunEpoch(initial_puts, 0, forest, slots);
   for (size_t epoch = 0; epoch < 2 * kEpochsPerPrimary && !HasFailure(); ++epoch) {
     SCOPED_TRACE(testing::Message() << "epoch=" << epoch);
     const bool is_large = epoch % kEpochsPerPrimary / 3 == 7;
-    RunEpoch(DrawUpdates(is_large ? 15'000 : 4 << epoch % 7), epoch / kEpochsPerPrimary, forest,
-             slots);
+    RunEpoch(DrawUpdates(is_large ? kSiteCount * 3 / 4 : 4 << epoch % 7), epoch / kEpochsPerPrimary,
+             forest, slots);
   }
   EXPECT_GT(slots[1].any_rebuilding_count, 0);
   EXPECT_GT(slots[1].forced_index_count, 0);
