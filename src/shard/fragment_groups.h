@@ -21,6 +21,7 @@ class FragmentGroups {
   // By fragment. Fragments with equal parents are in one set.
   const uint32_t* parents() const { return parents_.data(); }
 
+  size_t fragment_count() const { return parents_.size(); }
   size_t set_count() const { return set_count_; }
   bool IsConnected() const { return set_count_ == 1; }
 

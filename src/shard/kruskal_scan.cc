@@ -32,19 +32,20 @@ void VisitCrossingLabels(const LabelMapper& mapper, std::span<const Label> label
                          Label* translated, const uint32_t* parents, Visit visit) {
   std::array<FragmentPair, kBatchSize> pairs;
   mapper.MapBatch(labels, translated, pairs.data());
-  // A bitmap needs neither a branch nor a store address that depends on the data.
-  for (size_t first = 0; first < labels.size(); first += 64) {
-    uint64_t bits = 0;
-#pragma GCC unroll 4
-    for (size_t index = std::min(first + 64, labels.size()); index > first; --index) {
-      const auto [fragment_a, fragment_b] = pairs[index - 1];
-      bits = 2 * bits + (parents[fragment_a] != parents[fragment_b]);
-    }
-    for (; bits != 0; bits &= bits - 1) {
-      const size_t index = first + std::countr_zero(bits);
-      visit(index, pairs[index]);
-    }
+  // Two passes without an unpredictable branch. The first spares the links within one fragment the
+  // cache misses of `parents`.
+  std::array<uint16_t, kBatchSize> indexes;
+  size_t count = 0;
+  for (size_t index = 0; index < labels.size(); ++index) {
+    indexes[count] = index;
+    count += pairs[index].fragment_a != pairs[index].fragment_b;
   }
+  size_t crossing_count = 0;
+  for (const uint16_t index : std::span(indexes).first(count)) {
+    indexes[crossing_count] = index;
+    crossing_count += parents[pairs[index].fragment_a] != parents[pairs[index].fragment_b];
+  }
+  for (const uint16_t index : std::span(indexes).first(crossing_count)) visit(index, pairs[index]);
 }
 
 // The segments that can share a GroupFilter.
@@ -141,13 +142,15 @@ class KruskalScan {
     return decided_;
   }
 
-  // Ski rental: once the mapping has cost about twice as much as building new filters and loading
-  // them into the cache of each thread.
+  // Ski rental: once outdated groups have cost about as much as loading new ones into the cache of
+  // each thread, in redundant candidates or in mapped labels.
   bool ShouldPublishGroups() const {
+    constexpr size_t kFragmentsPerCandidate = 4;
     constexpr size_t kLabelsPerStep = 2;
     constexpr size_t kCellsPerLabel = 8;
-    if (filter_inputs_.empty() || is_connected_ || groups_.set_count() == published_set_count_) {
-      return false;
+    if (is_connected_ || groups_.set_count() == published_set_count_) return false;
+    if (filter_inputs_.empty()) {
+      return kFragmentsPerCandidate * redundant_count_ > groups_.fragment_count();
     }
     size_t label_count = 0;
     for (const FilterInput& input : filter_inputs_) {
@@ -168,6 +171,7 @@ class KruskalScan {
     }
     published_set_count_ = groups_.set_count();
     mapped_count_ = 0;
+    redundant_count_ = 0;
     const std::lock_guard lock(decided_mutex_);
     decided_ = std::move(decided);
   }
@@ -257,8 +261,10 @@ class KruskalScan {
            !is_connected_;
          ++decided_task_count_) {
       Task& task = tasks_[decided_task_count_];
+      redundant_count_ += task.candidates.size();
       for (const auto [link, pair] : std::exchange(task.candidates, {})) {
         if (!groups_.UniteSets(pair.fragment_a, pair.fragment_b)) continue;
+        --redundant_count_;
         if (!omitted_keys_.ContainsKey(GetKey(*link))) {
           result_.certificate.push_back({*link, pair.fragment_a, pair.fragment_b});
         }
@@ -286,6 +292,7 @@ class KruskalScan {
   FragmentGroups& groups_;
   std::atomic<bool> is_connected_;
   size_t published_set_count_ = 0;
+  size_t redundant_count_ = 0;  // Of the candidates since the last publication.
   DearerKeys omitted_keys_;
   CutSearchResult result_;
 };
