@@ -73,10 +73,12 @@ std::vector<FilterInput> ChooseFilterInputs(std::span<const ScannedLinks> segmen
   return inputs;
 }
 
+using SegmentFilters = std::vector<std::shared_ptr<const GroupFilter>>;  // Each may be null.
+
 // The groups after the links of some first tasks, for the threads that run later tasks.
 struct DecidedGroups {
   FragmentGroups groups;
-  std::vector<std::shared_ptr<const GroupFilter>> filters;  // By segment. Each may be null.
+  SegmentFilters filters;
 };
 
 // Each task reads one key range of all segments, and threads take the tasks in increasing order. A
@@ -120,16 +122,19 @@ class KruskalScan {
   };
 
   void RunTasks() {
-    std::shared_ptr<const DecidedGroups> decided;
     FragmentGroups groups(0);
+    SegmentFilters filters;
+    size_t loaded_set_count = 0;
     while (writes_labels_ || !is_connected_) {
       const size_t task_index = next_task_index_++;
       if (task_index >= tasks_.size()) return;
-      if (auto latest = GetDecidedGroups(); latest != decided) {
-        decided = std::move(latest);
+      if (const auto decided = GetDecidedGroups();
+          decided->groups.set_count() != loaded_set_count) {
         groups = decided->groups;
+        filters = decided->filters;
+        loaded_set_count = groups.set_count();
       }
-      FindCandidates(task_index, *decided, groups);
+      FindCandidates(task_index, filters, groups);
       if (const std::unique_lock lock(selection_mutex_, std::try_to_lock); lock) {
         SelectCandidates();
         if (ShouldPublishGroups()) PublishGroups();
@@ -176,7 +181,7 @@ class KruskalScan {
     decided_ = std::move(decided);
   }
 
-  void FindCandidates(size_t task_index, const DecidedGroups& decided, FragmentGroups& groups) {
+  void FindCandidates(size_t task_index, const SegmentFilters& filters, FragmentGroups& groups) {
     std::vector<Candidate> candidates;
     std::vector<size_t> offsets = {0};
     for (const auto links : input_.extra_links) {
@@ -198,8 +203,8 @@ class KruskalScan {
     std::ranges::sort(segment_ranges, {},
                       [](SegmentRange range) { return range.end - range.begin; });
     for (const SegmentRange& range : segment_ranges) {
-      ScanSegment(range, decided.filters[range.segment_index].get(),
-                  &range == &segment_ranges.back(), groups, candidates);
+      ScanSegment(range, filters[range.segment_index].get(), &range == &segment_ranges.back(),
+                  groups, candidates);
       offsets.push_back(candidates.size());
     }
     MergeSortedParts(candidates, std::move(offsets));
