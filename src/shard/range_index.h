@@ -63,11 +63,12 @@ class RangeIndex {
   }
   // A lower bound on the ranks of the node's other links to the target of its entry `index`. It
   // holds for those that are lighter than the last entry.
-  uint32_t GetNextRank(int level, size_t node, size_t index) const {
-    const uint16_t next_rank =
-        level == top_level_ ? block_lists_[node].next_ranks[index]
-                            : levels_[level - 1].next_ranks[node * GetCapacity(level) + index];
-    return uint32_t{next_rank} << next_rank_shift_;
+  const uint16_t& GetPackedNextRank(int level, size_t node, size_t index) const {
+    if (level == top_level_) return block_lists_[node].next_ranks[index];
+    return levels_[level - 1].next_ranks[node * GetCapacity(level) + index];
+  }
+  uint32_t UnpackNextRank(uint16_t packed_rank) const {
+    return uint32_t{packed_rank} << next_rank_shift_;
   }
   // Returns a rank, at most the link count, from which no link is lighter than `key`.
   uint32_t FindRankBound(LinkKey key) const;
@@ -90,7 +91,7 @@ class RangeIndex {
   // Below the top level. A node has about a dozen targets if the links join nearby sites. All
   // levels take 3 bytes per link.
   static size_t GetCapacity(int level) {
-    constexpr std::array<size_t, 5> kCapacities = {12, 40, 128, 256, 512};
+    static constexpr std::array<size_t, 5> kCapacities = {16, 32, 96, 256, 512};
     return kCapacities[level - 1];
   }
 

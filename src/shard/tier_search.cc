@@ -14,7 +14,7 @@ using enum GroupRange::Kind;
 
 // Estimates from bench/shard. They affect speed, never a result.
 constexpr uint64_t kNsPerEntry = 1;
-constexpr uint64_t kNsPerList = 25;
+constexpr uint64_t kNsPerList = 45;
 constexpr uint64_t kNsPerLookup = 20;
 constexpr uint64_t kNsPerCandidate = 12;
 
@@ -26,7 +26,6 @@ constexpr size_t kRunsPerBatch = 256;
 constexpr size_t kCandidatesPerBatch = 128;
 constexpr size_t kRunPrefetchDistance = 8;
 constexpr size_t kMaxUnorderedEntryCount = 256;
-constexpr size_t kMaxPrefetchedNodeEntryCount = 32;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
 
 [[gnu::always_inline]] inline void PrefetchEntries(std::span<const RangeIndex::Entry> entries,
@@ -187,6 +186,11 @@ class TierSearch::Worker {
     VisitRuns(node_runs_, [this](const NodeRun& run) { SearchNodes(run); });
     VisitRuns(bucket_runs_, [this](const BucketRun& run) { SearchBuckets(run); });
     OfferCandidates();
+    for (auto [target, packed_next_rank] : mixed_entries_) {
+      target.min_rank = std::max(target.min_rank, index_.UnpackNextRank(*packed_next_rank));
+      if (target.min_rank < GetBestRank(target.group)) mixed_targets_.push_back(target);
+    }
+    mixed_entries_.clear();
   }
 
  private:
@@ -219,6 +223,12 @@ class TierSearch::Worker {
     uint32_t other_position;
     uint32_t group;
     Range::Kind kind;  // Of the interval.
+  };
+
+  // An entry with a mixed target, whose next rank is being prefetched.
+  struct MixedEntry {
+    MixedTarget target;
+    const uint16_t* packed_next_rank;
   };
 
   void FinishFullBatch() {
@@ -282,7 +292,9 @@ class TierSearch::Worker {
   // Inlined, since GCC would otherwise drop the calls as free of side effects.
   [[gnu::always_inline]] void PrefetchRun(const NodeRun& run) const {
     for (uint32_t node = run.begin; node < run.end; ++node) {
-      PrefetchEntries(index_.GetNodeEntries(run.level, node), kMaxPrefetchedNodeEntryCount);
+      const RangeIndex::Entry* const entries = index_.GetNodeEntries(run.level, node).data();
+      __builtin_prefetch(entries);
+      __builtin_prefetch(entries + RangeIndex::kEntriesPerCacheLine);
     }
   }
   [[gnu::always_inline]] void PrefetchRun(const BucketRun& run) const {
@@ -356,6 +368,7 @@ class TierSearch::Worker {
       filter.max_position_distance =
           ((run.interval.last + 1) >> shift << shift) - 1 - filter.first_position;
     }
+    cost_ns_ += kNsPerList * (run.end - run.begin);
     for (uint32_t node = run.begin; node < run.end; ++node) {
       const Descent descent = SearchList(run, node, filter);
       if (descent.min_rank >= GetBestRank(run.interval.group)) continue;
@@ -369,42 +382,59 @@ class TierSearch::Worker {
   }
 
   // No descent is needed unless its `min_rank` is below the group's best rank.
-  Descent SearchList(const NodeRun& run, uint32_t node, const EntryFilter& filter) {
+  Descent SearchList(const NodeRun& run, uint32_t node, EntryFilter& filter) {
+    constexpr size_t kStride = RangeIndex::kEntriesPerCacheLine;
     const auto entries = index_.GetNodeEntries(run.level, node);
-    const Range& interval = run.interval;
-    const uint32_t offset_mask = (1U << index_.GetNodeShift(run.level)) - 1;
     Descent descent = {UINT32_MAX, run.descent.is_overhead};
-    const auto visit_entry = [&](const RangeIndex::Entry& entry) {
-      const uint32_t rank = GetRank(entry);
-      if (rank >= GetBestRank(interval.group)) return;
-      cost_ns_ += kNsPerCandidate;
-      const uint32_t first = entry.other_position & ~offset_mask;
-      const uint32_t last = entry.other_position | offset_mask;
-      const Coverage coverage = round_.group_ranges.GetCoverage(interval.group, first, last);
-      if ((coverage == Coverage::kInner) != (interval.kind == kOutside)) return;
+    for (size_t begin = 0; begin < entries.size(); begin += kStride) {
+      cost_ns_ += kNsPerEntry * kStride;
+      examined_count_ += kStride;
+      uint64_t bits = filter.SelectNodeEntries(&entries[begin]);
+      if (bits != 0) {
+        for (; bits != 0; bits &= bits - 1) {
+          const size_t index = begin + std::countr_zero(bits);
+          VisitNodeEntry(run, entries[index], index_.GetPackedNextRank(run.level, node, index),
+                         descent);
+        }
+        filter.rank_and_offset_limit = GetBestRank(run.interval.group) << index_.bucket_shift();
+      }
+      if (entries[begin + kStride - 1].rank_and_offset >= filter.rank_and_offset_limit) {
+        return descent;
+      }
+    }
+    descent.min_rank = std::min(descent.min_rank, GetRank(entries.back()));
+    return descent;
+  }
+
+  // An entry that is not accepted may hide a link to the same target that would be.
+  void VisitNodeEntry(const NodeRun& run, RangeIndex::Entry entry, const uint16_t& packed_next_rank,
+                      Descent& descent) {
+    const Range& interval = run.interval;
+    const uint32_t rank = GetRank(entry);
+    if (rank >= GetBestRank(interval.group)) return;
+    cost_ns_ += kNsPerCandidate;
+    const uint32_t position = entry.other_position;
+    const uint32_t offset_mask = (1U << index_.GetNodeShift(run.level)) - 1;
+    const MixedTarget target = {interval.group, position & ~offset_mask, position | offset_mask,
+                                rank};
+    const GroupRanges& ranges = round_.group_ranges;
+    const Coverage coverage = ranges.GetCoverage(target.group, target.first, target.last);
+    if ((coverage == Coverage::kInner) != (interval.kind == kOutside)) return;
+    if (coverage != Coverage::kMixed ||
+        ranges.GetCoverage(target.group, position, position) == Coverage::kOuter) {
       if (TryAcceptEntry(entry, interval)) return;
       if (!search_.tier_.is_live().IsSet(rank)) {
         descent.is_overhead = true;
         if (!run.descent.is_overhead) overhead_ns_ += kNsPerCandidate + kNsPerLookup;
       }
-      // The entry may hide a link to the same target that is live and leaves the group.
-      const uint32_t next_rank =
-          std::max(rank, index_.GetNextRank(run.level, node, &entry - entries.data()));
-      if (next_rank >= GetBestRank(interval.group)) return;
-      if (coverage == Coverage::kMixed) {
-        mixed_targets_.push_back({interval.group, first, last, next_rank});
-      } else {
-        descent.min_rank = std::min(descent.min_rank, next_rank);
-      }
-    };
-    for (auto rest = entries; !rest.empty();) {
-      if (GetRank(rest.front()) >= GetBestRank(interval.group)) return descent;
-      const auto part = rest.first(std::min(rest.size(), kEntriesPerMask));
-      VisitSelectedEntries(part, filter, visit_entry);
-      rest = rest.subspan(part.size());
     }
-    descent.min_rank = std::min(descent.min_rank, GetRank(entries.back()));
-    return descent;
+    if (coverage == Coverage::kMixed) {
+      __builtin_prefetch(&packed_next_rank);
+      mixed_entries_.push_back({target, &packed_next_rank});
+    } else {
+      descent.min_rank =
+          std::min(descent.min_rank, std::max(rank, index_.UnpackNextRank(packed_next_rank)));
+    }
   }
 
   template <class Visit>
@@ -489,6 +519,7 @@ class TierSearch::Worker {
   uint64_t examined_count_ = 0;
   std::vector<NodeRun> node_runs_;
   std::vector<BucketRun> bucket_runs_;
+  std::vector<MixedEntry> mixed_entries_;
   std::vector<MixedTarget> mixed_targets_;
   std::array<Candidate, kCandidatesPerBatch + kMaxUnorderedEntryCount> candidates_;
   size_t candidate_count_ = 0;
