@@ -241,6 +241,50 @@ TEST_F(ForestTest, MergesTheLayersAboveARebuildBeforeOrAfterItFinishes) {
   }
 }
 
+TEST_F(ForestTest, InstallsTheMergedLayersOfARebuildBeforeItBuildsTheBase) {
+  for (const bool finishes_second_job_first : {false, true}) {
+    forest = std::make_unique<Forest>();
+    model = {};
+    PutPath(4000);
+    RunDueJobs();
+    uint64_t link_id = 5000;
+    const auto put_link = [&] {
+      ++link_id;
+      PutLinks({MakeLink(link_id, link_id * 7 % 4000, link_id * 13 % 4000, -1)});
+    };
+    const auto get_tree = [&] { return forest->GetView()->GetIndexedTree(); };
+    const auto put_links_until_job = [&] {
+      std::optional<BackgroundJob> job;
+      for (; !job; job = forest->StartCompaction()) put_link();
+      job->run();
+      return *job;
+    };
+    while (get_tree().layers.size() < 2) {
+      put_link();
+      RunDueJobs();
+    }
+    const BaseTree* const old_base = get_tree().base.get();
+    const std::optional<BackgroundJob> merge_job = forest->StartCompaction(/*is_idle=*/true);
+    ASSERT_TRUE(merge_job && forest->IsRebuilding());
+    merge_job->run();
+    const BackgroundJob second_job = put_links_until_job();
+    if (finishes_second_job_first) second_job.finish();
+    const size_t layer_count = get_tree().layers.size();
+    merge_job->finish();
+    EXPECT_EQ(get_tree().base.get(), old_base);
+    EXPECT_EQ(get_tree().layers.size(), layer_count - 1);
+
+    const std::optional<BackgroundJob> base_job = forest->StartCompaction();
+    ASSERT_TRUE(base_job && forest->IsRebuilding());
+    base_job->run();
+    base_job->finish();
+    if (!finishes_second_job_first) second_job.finish();
+    EXPECT_EQ(get_tree().absorbed_layers.size(), 1U);
+    EXPECT_EQ(get_tree().layers.size(), 1U);
+    for (int count = 0; count < 20; ++count) put_link();
+  }
+}
+
 TEST_F(ForestTest, AppliesABatchOfDeltasLikeSingleOnes) {
   PutPath(2000);
   RunDueJobs();
