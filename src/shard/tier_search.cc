@@ -19,7 +19,11 @@ constexpr uint64_t kNsPerLookup = 20;
 constexpr uint64_t kNsPerCandidate = 12;
 
 // The estimated work that repays waking a compute thread.
-constexpr uint64_t kMinCostPerThreadNs = 50'000;
+constexpr uint64_t kMinCostPerThreadNs = 25'000;
+// The usual costs of the items of FindLightestLinks.
+constexpr uint64_t kNsPerBlock = 2000;
+constexpr uint64_t kNsPerRange = 300;
+constexpr uint64_t kNsPerTarget = 2000;
 constexpr size_t kMinTasksPerThread = 4;
 constexpr size_t kMaxItemsPerTask = 128;
 constexpr size_t kRunsPerBatch = 256;
@@ -104,10 +108,10 @@ class TierSearch::Worker {
   }
 
   // Calls `visit(worker, index)` for each index below `count`, and finishes the runs. The cost of
-  // an index is unknown beforehand and varies a thousandfold. So this worker starts alone, and the
-  // compute threads join once its cost so far predicts enough remaining work.
+  // an index is usually about `item_cost_ns`, but can be a thousand times that. So if this worker
+  // starts alone, the compute threads join once its cost so far predicts enough remaining work.
   template <class Visit>
-  void RunWorkers(size_t count, Visit visit) {
+  void RunWorkers(size_t count, uint64_t item_cost_ns, Visit visit) {
     const size_t thread_count = GetComputeThreadCount();
     const size_t task_size =
         thread_count == 1
@@ -121,13 +125,12 @@ class TierSearch::Worker {
     };
     const uint64_t start_cost_ns = cost_ns_;
     size_t begin = 0;
-    while (begin < count) {
-      run_task(*this, begin);
-      begin = std::min(begin + task_size, count);
-      const uint64_t remaining_ns = (cost_ns_ - start_cost_ns) * (count - begin) / begin;
-      if (IndexRanges(remaining_ns, kMinCostPerThreadNs).size() > 1) break;
-    }
-    if (begin == count) return;
+    const auto is_parallel = [&] {
+      const uint64_t mean_ns = begin == 0 ? item_cost_ns : (cost_ns_ - start_cost_ns) / begin;
+      return IndexRanges(mean_ns * (count - begin), kMinCostPerThreadNs).size() > 1;
+    };
+    for (; begin < count && !is_parallel(); begin += task_size) run_task(*this, begin);
+    if (begin >= count) return;
     std::atomic<size_t> next_begin = begin;
     RunInParallel(std::min(thread_count, (count - begin - 1) / task_size + 1), [&](size_t) {
       Worker worker(search_, round_);
@@ -545,11 +548,11 @@ void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t
     const auto [begin, end] = get_whole_blocks(range);
     for (uint32_t block = begin; block < end; ++block) blocks.emplace_back(block, &range);
   }
-  Worker(*this, round).RunWorkers(blocks.size(), [&](Worker& worker, size_t index) {
+  Worker(*this, round).RunWorkers(blocks.size(), kNsPerBlock, [&](Worker& worker, size_t index) {
     const auto [block, range] = blocks[index];
     worker.SearchRange(block << shift, ((block + 1) << shift) - 1, *range);
   });
-  Worker(*this, round).RunWorkers(ranges.size(), [&](Worker& worker, size_t index) {
+  Worker(*this, round).RunWorkers(ranges.size(), kNsPerRange, [&](Worker& worker, size_t index) {
     const Range& range = ranges[index];
     if (range.kind == kOutside) return worker.SearchHole(range);
     const auto [begin, end] = get_whole_blocks(range);
@@ -562,7 +565,7 @@ void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t
     return target.min_rank >= best_ranks[target.group];
   });
   MergeNestedTargets(targets);
-  Worker(*this, round).RunWorkers(targets.size(), [&](Worker& worker, size_t index) {
+  Worker(*this, round).RunWorkers(targets.size(), kNsPerTarget, [&](Worker& worker, size_t index) {
     worker.SearchFromOutside(targets[index]);
   });
 }
