@@ -72,6 +72,10 @@ RangeIndex::RangeIndex(std::span<const Link> links, std::span<const Label> label
                        LargeArray<uint16_t>(size, Contents::kArbitrary)});
   }
   block_lists_.resize(block_count_);
+  for (int level = 1; level <= top_level_; ++level) {
+    reaches_.emplace_back(size_t{block_count_} << (block_shift_ - GetNodeShift(level)),
+                          Contents::kArbitrary);
+  }
 
   // Two stable counting sorts, by block and then by bucket, preserve the rank order.
   LargeArray<uint16_t> buckets;
@@ -153,12 +157,41 @@ void RangeIndex::IndexBlock(uint32_t block, uint32_t offset, std::span<uint16_t>
     if (cursors[bucket] - bucket_offsets[bucket] <= kMaxRankOrderedBucketSize) continue;
     SortByPosition({&entries_[bucket_offsets[bucket]], &entries_[cursors[bucket]]}, bucket_shift_);
   }
+  if (top_level_ == 0) return;
+  FillReaches(block, cursors.back());
   FillNodeLists(block, entries, buckets);
+}
+
+void RangeIndex::FillReaches(uint32_t block, uint32_t end_offset) {
+  for (int level = 1; level <= top_level_; ++level) {
+    const int node_bits = block_shift_ - GetNodeShift(level);
+    const int child_bits = GetNodeShift(level) - GetNodeShift(level - 1);
+    const size_t end_node = (size_t{block} + 1) << node_bits;
+    for (size_t node = size_t{block} << node_bits; node < end_node; ++node) {
+      const size_t first_child = node << child_bits;
+      const size_t end_child = (node + 1) << child_bits;
+      Reach reach;
+      const auto extend_reach = [&](uint32_t first, uint32_t last) {
+        reach = {std::min(reach.first, first), std::max(reach.last, last)};
+      };
+      if (level == 1) {
+        // The next block's offsets belong to another task.
+        const size_t end = node + 1 == end_node ? end_offset : bucket_offsets_[end_child];
+        for (size_t index = bucket_offsets_[first_child]; index < end; ++index) {
+          extend_reach(entries_[index].other_position, entries_[index].other_position);
+        }
+      } else {
+        for (size_t child = first_child; child < end_child; ++child) {
+          extend_reach(GetReach(level - 1, child).first, GetReach(level - 1, child).last);
+        }
+      }
+      reaches_[level - 1][node] = reach;
+    }
+  }
 }
 
 void RangeIndex::FillNodeLists(uint32_t block, std::span<Entry> entries,
                                std::span<uint16_t> buckets) {
-  if (top_level_ == 0) return;
   for (int level = 1; level < top_level_; ++level) {
     const size_t capacity = GetCapacity(level);
     const size_t offset = capacity * block << (block_shift_ - GetNodeShift(level));

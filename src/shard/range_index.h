@@ -5,7 +5,7 @@
 // - A *bucket* (level 0) lists all entries at its positions, about 16.
 // - A *node* of level l has 8^l buckets. Its *targets* are the other nodes of its level that its
 //   links reach. It lists the lightest entry for each target, up to a capacity, and
-//   bounds the rank of the second lightest.
+//   bounds the rank of the second lightest. Its *reach* spans the other positions of its entries.
 // - The nodes of the top level are the *blocks*. There are at most 1,024, so they may have fewer
 //   than 8 children, and they list all of their targets.
 //
@@ -30,6 +30,12 @@ class RangeIndex {
   struct Entry {
     uint32_t rank_and_offset;  // The low bucket_shift() bits are those of the site's position.
     uint32_t other_position;
+  };
+
+  // Without an entry, `first` exceeds `last`.
+  struct Reach {
+    uint32_t first = UINT32_MAX;
+    uint32_t last = 0;
   };
 
   // Indexes the `links` whose bit in `is_live` is set, in O(links) on the compute threads. `links`
@@ -61,6 +67,7 @@ class RangeIndex {
     if (level == top_level_) return block_lists_[node].entries;
     return {&levels_[level - 1].entries[node * GetCapacity(level)], GetCapacity(level)};
   }
+  const Reach& GetReach(int level, size_t node) const { return reaches_[level - 1][node]; }
   // A lower bound on the ranks of the node's other links to the target of its entry `index`. It
   // holds for those that are lighter than the last entry.
   const uint16_t& GetPackedNextRank(int level, size_t node, size_t index) const {
@@ -102,6 +109,8 @@ class RangeIndex {
                                          LargeArray<uint16_t>& buckets);
   // `buckets` has the elements of the block's entries, which start at `offset`.
   void IndexBlock(uint32_t block, uint32_t offset, std::span<uint16_t> buckets);
+  // The block's buckets must be complete. `end_offset` is that of its last one.
+  void FillReaches(uint32_t block, uint32_t end_offset);
   // Takes the block's entries in rank order, and overwrites them.
   void FillNodeLists(uint32_t block, std::span<Entry> entries, std::span<uint16_t> buckets);
   // Fills `lists`, of `capacity` entries each, for the block's nodes of `level`. Moves the entries
@@ -117,6 +126,7 @@ class RangeIndex {
   LargeArray<uint32_t> bucket_offsets_;
   std::vector<Lists<LargeArray>> levels_;  // From 1 to below the top.
   std::vector<Lists<std::vector>> block_lists_;
+  std::vector<LargeArray<Reach>> reaches_;  // By level, from 1.
   int next_rank_shift_;
   size_t link_count_;
   size_t indexed_link_count_;

@@ -26,6 +26,7 @@ constexpr uint64_t kNsPerRange = 300;
 constexpr uint64_t kNsPerTarget = 2000;
 constexpr size_t kMinTasksPerThread = 4;
 constexpr size_t kMaxItemsPerTask = 128;
+constexpr uint32_t kMaxNodesPerRun = 64;
 constexpr size_t kRunsPerBatch = 256;
 constexpr size_t kCandidatesPerBatch = 128;
 constexpr size_t kRunPrefetchDistance = 8;
@@ -256,7 +257,9 @@ class TierSearch::Worker {
   // tend to have the lightest links.
   void AddCover(const Range& interval, int level, uint32_t begin, uint32_t end) {
     const auto add_run = [&](uint32_t run_begin, uint32_t run_end) {
-      if (run_begin < run_end) node_runs_.push_back({level, run_begin, run_end, interval});
+      for (; run_begin < run_end; run_begin += kMaxNodesPerRun) {
+        AddNodeRun({level, run_begin, std::min(run_end, run_begin + kMaxNodesPerRun), interval});
+      }
     };
     const int shift = index_.GetNodeShift(level + 1) - index_.GetNodeShift(level);
     const uint32_t parent_begin = DivideRoundingUp(begin, shift);
@@ -265,6 +268,23 @@ class TierSearch::Worker {
     AddCover(interval, level + 1, parent_begin, parent_end);
     add_run(begin, parent_begin << shift);
     add_run(parent_end << shift, end);
+  }
+
+  [[gnu::always_inline]] void AddNodeRun(const NodeRun& run) {
+    node_runs_.push_back(run);
+    __builtin_prefetch(&index_.GetReach(run.level, run.begin));
+  }
+
+  // Returns a bit for each node of `run` with a link that leaves
+  // the interval.
+  uint64_t SelectLeavingNodes(const NodeRun& run) const {
+    const RangeIndex::Reach* const reaches = &index_.GetReach(run.level, run.begin);
+    uint64_t bits = 0;
+    for (uint32_t index = 0; index < run.end - run.begin; ++index) {
+      const auto [first, last] = reaches[index];
+      bits |= uint64_t{first < run.interval.first || last > run.interval.last} << index;
+    }
+    return bits;
   }
 
   [[gnu::always_inline]] void AddBucketRun(const BucketRun& run) {
@@ -294,7 +314,8 @@ class TierSearch::Worker {
 
   // Inlined, since GCC would otherwise drop the calls as free of side effects.
   [[gnu::always_inline]] void PrefetchRun(const NodeRun& run) const {
-    for (uint32_t node = run.begin; node < run.end; ++node) {
+    for (uint64_t bits = SelectLeavingNodes(run); bits != 0; bits &= bits - 1) {
+      const uint32_t node = run.begin + std::countr_zero(bits);
       const RangeIndex::Entry* const entries = index_.GetNodeEntries(run.level, node).data();
       __builtin_prefetch(entries);
       __builtin_prefetch(entries + RangeIndex::kEntriesPerCacheLine);
@@ -371,12 +392,15 @@ class TierSearch::Worker {
       filter.max_position_distance =
           ((run.interval.last + 1) >> shift << shift) - 1 - filter.first_position;
     }
-    cost_ns_ += kNsPerList * (run.end - run.begin);
-    for (uint32_t node = run.begin; node < run.end; ++node) {
+    cost_ns_ += kNsPerLookup;
+    examined_count_ += run.end - run.begin;
+    for (uint64_t bits = SelectLeavingNodes(run); bits != 0; bits &= bits - 1) {
+      const uint32_t node = run.begin + std::countr_zero(bits);
+      cost_ns_ += kNsPerList;
       const Descent descent = SearchList(run, node, filter);
       if (descent.min_rank >= GetBestRank(run.interval.group)) continue;
       if (run.level > 1) {
-        node_runs_.push_back(
+        AddNodeRun(
             {run.level - 1, node << child_bits, (node + 1) << child_bits, run.interval, descent});
       } else {
         AddBucketRun({node << shift, ((node + 1) << shift) - 1, run.interval, descent});
@@ -421,10 +445,13 @@ class TierSearch::Worker {
     const MixedTarget target = {interval.group, position & ~offset_mask, position | offset_mask,
                                 rank};
     const GroupRanges& ranges = round_.group_ranges;
-    const Coverage coverage = ranges.GetCoverage(target.group, target.first, target.last);
+    // The filter has excluded the targets within the interval, so one that overlaps it is mixed.
+    const bool is_own = interval.ContainsPosition(position);
+    const Coverage coverage =
+        is_own ? Coverage::kMixed : ranges.GetCoverage(target.group, target.first, target.last);
     if ((coverage == Coverage::kInner) != (interval.kind == kOutside)) return;
     if (coverage != Coverage::kMixed ||
-        ranges.GetCoverage(target.group, position, position) == Coverage::kOuter) {
+        (!is_own && ranges.GetCoverage(target.group, position, position) == Coverage::kOuter)) {
       if (TryAcceptEntry(entry, interval)) return;
       if (!search_.tier_.is_live().IsSet(rank)) {
         descent.is_overhead = true;
