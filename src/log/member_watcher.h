@@ -1,6 +1,5 @@
 // Applies the failure monitor to the log members: it tells Raft whether a silent one is merely
-// busy, and moves the leadership away from a member that is slow, or reaches a
-// majority only through relays.
+// busy, and moves the leadership away from a member that reaches a majority only through relays.
 #pragma once
 
 #include "raft/raft.h"
@@ -26,7 +25,7 @@ class MemberWatcher {
     return watches_.contains(node) && !watches_.at(node).HasFailed() && monitor_.IsReachable(node);
   }
 
-  void HandleTick(Raft& raft, TimePoint now) {
+  void HandleTick(Raft& raft) {
     std::erase_if(watches_, [&](const auto& entry) {
       return raft.IsLeader() ? !IsVoter(raft.GetMembers(), entry.first)
                              : raft.leader() != entry.first;
@@ -40,23 +39,13 @@ class MemberWatcher {
       for (const NodeId voter : voters) raft.TransferLeadership(voter);
       has_led_without_relays_ = !raft.IsTransferringLeadership();
     }
-    if (!raft.IsLeader() || !monitor_.IsSlow(*raft.leader())) return slow_start_time_.reset();
-    if (!slow_start_time_) slow_start_time_ = now;
-    if (now - *slow_start_time_ < kSlowLeaderTimeout) return;
-    for (const NodeId voter : voters) {
-      if (!monitor_.IsSlow(voter)) raft.TransferLeadership(voter);
-    }
   }
 
  private:
-  // Unlike the move of another job, a transfer delays writes. So it awaits a slowdown that lasts.
-  static constexpr Duration kSlowLeaderTimeout = std::chrono::seconds(5);
-
   FailureMonitor& monitor_;
   std::map<NodeId, NodeWatch> watches_;
   // A leader that was elected through relays stays, so the leadership cannot cycle.
   bool has_led_without_relays_ = false;
-  std::optional<TimePoint> slow_start_time_;  // Since when this member has been a slow leader.
 };
 
 }  // namespace spantree

@@ -182,7 +182,7 @@ void Replica::HandleTick() {
       rpc_.IsTransferring({*leader, ServiceKind::kLog}, tick_interval)) {
     raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term(), /*needs_response=*/true));
   }
-  member_watcher_.HandleTick(raft_, runtime_.GetTime());
+  member_watcher_.HandleTick(raft_);
   raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();

@@ -133,6 +133,18 @@ TEST_F(SlowNodeTest, BriefSlowdownDoesNotMoveTheLeader) {
   EXPECT_EQ(scenario.monitor().status().leader, leader);
 }
 
+TEST_F(SlowNodeTest, LeadershipDoesNotCycleIfItMakesEveryLeaderSlow) {
+  std::vector<NodeId> leaders = {scenario.monitor().status().leader};
+  for (int second = 0; second < 20; ++second) {
+    SetSlowdown(leaders.back(), 3);
+    RunLoad(1000ms);
+    if (scenario.monitor().status().leader == leaders.back()) continue;
+    SetSlowdown(leaders.back(), 1);
+    leaders.push_back(scenario.monitor().status().leader);
+  }
+  EXPECT_EQ(leaders.size(), 2);
+}
+
 TEST_F(SlowNodeTest, PausesAndAGeneralSlowdownMakeNoNodeSlow) {
   for (const NodeId node : {kGateway - 1, kNodeCount - 1}) {
     RunLoad(2000ms);

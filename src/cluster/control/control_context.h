@@ -47,6 +47,9 @@ struct ChangeMembersAction {
   std::vector<NodeId> target;
   uint32_t max_lost_disk_count;
 };
+struct TransferLeadershipAction {
+  NodeId successor;
+};
 struct SetWitnessedIndexAction {
   uint64_t index;
   uint64_t majority_index;
@@ -73,9 +76,10 @@ struct SetPutRefusalAction {
 using ControlAction =
     std::variant<SendMessageAction, SendReplyAction, RedirectToLeaderAction, ProbeLogNodeAction,
                  StoreOutagesAction, WriteMessageAction, ProposePlacementAction,
-                 ProposeTruncationAction, ChangeMembersAction, SetWitnessedIndexAction,
-                 SetBulkVersionLimitAction, SetPutLimitAction, SetLogRetainedAction,
-                 SetWriteRefusalAction, SetOutageRefusalAction, SetPutRefusalAction>;
+                 ProposeTruncationAction, ChangeMembersAction, TransferLeadershipAction,
+                 SetWitnessedIndexAction, SetBulkVersionLimitAction, SetPutLimitAction,
+                 SetLogRetainedAction, SetWriteRefusalAction, SetOutageRefusalAction,
+                 SetPutRefusalAction>;
 
 struct ControlContext {
   void AddAction(ControlAction action) { actions.push_back(std::move(action)); }

@@ -83,6 +83,7 @@ void Controller::PerformActions() {
       [this](ChangeMembersAction& action) {
         log_.ChangeMembers(action.target, action.max_lost_disk_count);
       },
+      [this](TransferLeadershipAction& action) { log_.TransferLeadership(action.successor); },
       [this](SetWitnessedIndexAction& action) {
         log_.SetWitnessedIndex(action.index, action.majority_index);
       },

@@ -16,13 +16,20 @@ struct Limit {
 
 // Timers on a busy machine are often late by a few milliseconds, without a cause that lasts.
 constexpr Limit kTimerLimit = {4, 10ms};
-constexpr Limit kComputationLimit = {1.5, 3ms};
+constexpr Limit kComputationLimit = {1.5, 1ms};
 // A slow node recovers only below this share of the permitted excess.
 constexpr double kRecoveryShare = 0.5;
 // From this excess duration on, a node is slow.
 constexpr Duration kMinExcessDuration = 1000ms;
 // A node that has been slow for long recovers only after this time without an excess.
 constexpr Duration kMaxExcessDuration = 10'000ms;
+// Unlike the move of another job, a transfer of the leadership delays writes. It follows after
+// about 3 s at a third of the median's speed, and after 10 s at half of it.
+constexpr Duration kMaxLeaderExcessDuration = 10'000ms;
+constexpr double kMaxLeaderExcessWeight = 3;
+// The leader's own work can be what makes a node slow, so a slow leader's successor stays this
+// long.
+constexpr Duration kMinSuccessorTerm = 60'000ms;
 constexpr int kMaxSampleAgeIntervals = 4;
 
 }  // namespace
@@ -31,10 +38,15 @@ void SlowNodeTable::StartTerm() {
   samples_.clear();
   excess_durations_.clear();
   slow_nodes_.clear();
+  leader_excess_duration_ = {};
+  earliest_transfer_time_ = context_.now;
   for (const wire::NodeInfo& node : context_.placement->nodes()) {
     if (!context_.is_slow(node.id())) continue;
     slow_nodes_.insert(node.id());
     excess_durations_[node.id()] = kMaxExcessDuration / 2;
+    if (node.id() != context_.node && IsVoter(context_.members, node.id())) {
+      earliest_transfer_time_ = context_.now + kMinSuccessorTerm;
+    }
   }
 }
 
@@ -59,7 +71,7 @@ std::map<NodeId, SlowNodeTable::Excess> SlowNodeTable::FindExcesses() const {
     for (const auto& [node, sample] : samples) {
       const double share =
           static_cast<double>((sample.duration - median).count()) / max_excess.count();
-      if (share <= kRecoveryShare || share <= excesses[node].share) continue;
+      if (share <= excesses[node].share) continue;
       excesses[node] = {step, sample.duration, median, share};
     }
   }
@@ -76,9 +88,9 @@ void SlowNodeTable::UpdateSlowNodes() {
     std::erase_if(samples,
                   [&](const auto& entry) { return now - entry.second.report_time > max_age; });
   }
-  const std::map<NodeId, Excess> excesses = FindExcesses();
+  std::map<NodeId, Excess> excesses = FindExcesses();
   for (auto& [node, duration] : excess_durations_) {
-    if (excesses.contains(node)) continue;
+    if (excesses[node].share > kRecoveryShare) continue;
     duration -= interval;
     if (duration <= 0ms && slow_nodes_.erase(node) > 0)
       context_.LogInfo("node {} is no longer slow", node);
@@ -95,6 +107,25 @@ void SlowNodeTable::UpdateSlowNodes() {
                      node, wire::StepTime::Step_Name(excess.step), excess.duration.count(),
                      excess.median.count());
   }
+  TransferLeadershipIfSlow(std::move(excesses), interval);
+}
+
+void SlowNodeTable::TransferLeadershipIfSlow(std::map<NodeId, Excess> excesses, Duration interval) {
+  const double weight = std::min(excesses[context_.node].share - 1, kMaxLeaderExcessWeight);
+  leader_excess_duration_ =
+      std::clamp(leader_excess_duration_ + duration_cast<Duration>(weight * interval), Duration(0),
+                 kMaxLeaderExcessDuration);
+  if (leader_excess_duration_ < kMaxLeaderExcessDuration || context_.now < earliest_transfer_time_)
+    return;
+  // A transfer that fails is repeated later.
+  leader_excess_duration_ /= 2;
+  std::vector<NodeId> voters(context_.members.voters().begin(), context_.members.voters().end());
+  std::erase_if(voters, [this](NodeId voter) {
+    return voter == context_.node || slow_nodes_.contains(voter);
+  });
+  std::ranges::stable_sort(voters, {}, [&](NodeId voter) { return excesses[voter].share; });
+  // The first one that is eligible takes effect.
+  for (const NodeId voter : voters) context_.AddAction(TransferLeadershipAction{voter});
 }
 
 }  // namespace spantree

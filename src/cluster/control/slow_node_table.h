@@ -21,7 +21,7 @@ class SlowNodeTable {
   // Forgets all reports, and continues with the slow nodes of the previous leader.
   void StartTerm();
   void AddReport(const wire::ServiceReport& report);
-  // Call it once per report interval.
+  // Call it once per report interval. It also passes the leadership on if this node is slow.
   void UpdateSlowNodes();
 
  private:
@@ -39,6 +39,7 @@ class SlowNodeTable {
   };
 
   std::map<NodeId, Excess> FindExcesses() const;
+  void TransferLeadershipIfSlow(std::map<NodeId, Excess> excesses, Duration interval);
 
   ControlContext& context_;
   std::map<wire::StepTime::Step, std::map<NodeId, Sample>> samples_;
@@ -47,6 +48,8 @@ class SlowNodeTable {
   // A node becomes slow when that reaches a minimum, and recovers at 0, so a brief slowdown ends
   // soon.
   std::map<NodeId, Duration> excess_durations_;
+  Duration leader_excess_duration_{};  // Weighted by how far this node has exceeded its limit.
+  TimePoint earliest_transfer_time_;
 };
 
 }  // namespace spantree
