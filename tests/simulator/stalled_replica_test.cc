@@ -105,6 +105,22 @@ TEST_F(StalledReplicaTest, SlotThatCannotLoadIsReplaced) {
   ExpectReplacementAndReturn(kShard, "shard");
 }
 
+// Its standbys wait for its primary's load, so each begins to stall only after that one has moved.
+TEST_F(StalledReplicaTest, NodeGetsNoSlotBackWhileAnotherOfItsSlotsIsStalled) {
+  CutOffFromForests(kShard);
+  scenario.RestartWithEmptyDisk(kShard);
+  scenario.CommitRandomRequests(5);
+  ptrdiff_t previous_count = PTRDIFF_MAX;
+  scenario.WaitUntil("the node has no slot", [&] {
+    const wire::Placement placement = scenario.cluster().GetPlacement();
+    const ptrdiff_t slot_count = std::ranges::count_if(placement.slots(), [](const auto& replicas) {
+      return std::ranges::count(replicas.nodes(), kShard) > 0;
+    });
+    EXPECT_LE(slot_count, std::exchange(previous_count, slot_count));
+    return slot_count == 0;
+  });
+}
+
 TEST_F(StalledReplicaTest, TimeoutContinuesAcrossLeaders) {
   CutOffFromForests(kShard);
   const Version version = scenario.CommitRandomRequests(5);

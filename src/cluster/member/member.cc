@@ -79,11 +79,12 @@ void Member::FillStorageState(wire::ServiceReport& report) {
   const DiskActivity disk = runtime().GetFileSystem().GetActivity();
   checkpoints_.FillReport(disk, report);
   progress_monitor_.MarkStalledReplicas(*report.mutable_replicas(), now, disk);
-  for (const wire::ReplicaReport& replica : report.replicas()) {
-    if (GetStallDuration(replica) > timeout) stall_time_ = now;
-  }
   // A replica that moved back at once would hold the log again before any truncation.
-  report.set_has_recent_stall(stall_time_ && now - *stall_time_ < timeout / 2);
+  const auto has_recent_stall = [&] { return stall_time_ && now - *stall_time_ < timeout / 2; };
+  for (const wire::ReplicaReport& replica : report.replicas()) {
+    if (GetStallDuration(replica) > (has_recent_stall() ? Duration(0) : timeout)) stall_time_ = now;
+  }
+  report.set_has_recent_stall(has_recent_stall());
   node_status_.SetCheckpointReserve(runtime().GetAddress().service,
                                     ComputeCheckpointReserve(report.replicas()));
 }

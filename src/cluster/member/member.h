@@ -53,7 +53,7 @@ class Member : public Service, public ServiceContext {
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   ProgressMonitor progress_monitor_{options().replacement_timeout};
-  // When a replica had last been stalled for the replacement timeout.
+  // When a replica had last been stalled for the replacement timeout, or at all soon after that.
   std::optional<TimePoint> stall_time_;
 };
 
