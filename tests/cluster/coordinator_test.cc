@@ -105,6 +105,20 @@ TEST(CoordinatorTest, EpochHasNoMoreUpdatesThanTheNodesReserveMemoryFor) {
   EXPECT_EQ(node.PublishDelta(), SendToEach({2, 3}, "request 1..3 []"));
 }
 
+TEST(CoordinatorTest, SmallAttemptAfterALargeEpochWaitsForTheUpdatesThatItHasReleased) {
+  EpochTranscript node(1);
+  node.AddWrite(100'000);
+  node.AdvanceTime(600ms);
+  FinishEpoch(node, 100'000);
+  EXPECT_EQ(node.AddWrite(10'000), Lines());
+  EXPECT_EQ(node.AdvanceTime(45ms), Lines());
+  EXPECT_EQ(node.AddWrite(40'000), Lines());
+  EXPECT_EQ(node.AdvanceTime(5ms), SendToEach({2, 3}, "request 1..150000 []"));
+  node.AdvanceTime(300ms);
+  FinishEpoch(node, 150'000);
+  EXPECT_EQ(node.AddWrite(), SendToEach({2, 3}, "request 2..150001 []"));
+}
+
 TEST(CoordinatorTest, EpochCrossesAVersionGapAndCountsNoUpdatesForIt) {
   constexpr uint64_t kGapEnd = 100'000'000'000'000;
   EpochTranscript node(1);

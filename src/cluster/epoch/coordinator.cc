@@ -28,6 +28,7 @@ void Coordinator::AdvanceState() {
   if (round_ && !(base && HasBase(round_->id, *base))) round_.reset();
   if (proposed_epoch_ && base && !HasBase(proposed_epoch_->id, *base)) RecordProposedEpoch();
 
+  start_time_ = TimePoint::max();
   if (round_ || proposed_epoch_ || !base ||
       context_.forest.history.last_version() == base->GetVersion() ||
       !context_.is_available(context_.node)) {
@@ -35,13 +36,15 @@ void Coordinator::AdvanceState() {
   } else if (const Version version = ChooseVersion(*base);
              choice_.ShouldStartAttempt(base->GetEpoch(), context_.forest.history.CountUpdates(
                                                               base->GetVersion(), version))) {
-    StartRound(MakeAttemptId(*base, version));
+    wire::AttemptId id = MakeAttemptId(*base, version);
+    start_time_ = epoch_end_time_ + limit_.GetStartDelay(context_.CountUpdates(id));
+    if (context_.now >= start_time_) StartRound(std::move(id));
   }
   if (round_) AdvanceRound();
 }
 
 TimePoint Coordinator::GetDeadline() const {
-  return round_ ? round_->gather.GetDeadline() : choice_.GetDeadline();
+  return round_ ? round_->gather.GetDeadline() : std::min(start_time_, choice_.GetDeadline());
 }
 
 Version Coordinator::ChooseVersion(const ForestView& base) const {
@@ -171,6 +174,7 @@ void Coordinator::RecordProposedEpoch() {
   path.EndStage(PathStage::kApplyAndCommit, context_.now);
   std::ranges::transform(path_durations_, path.durations(), path_durations_.begin(), std::plus());
   limit_.RecordEpoch(context_.CountUpdates(id), context_.now - start_time);
+  epoch_end_time_ = context_.now;
 }
 
 std::vector<NodeId> Coordinator::ListWatchedNodes() const {

@@ -69,6 +69,8 @@ class Coordinator {
   DeltaRelay& relay_;
   CoordinatorChoice choice_{context_};
   EpochLimit limit_{context_.options.max_epoch_updates};
+  TimePoint epoch_end_time_;                 // Of the last epoch that this node has proposed.
+  TimePoint start_time_ = TimePoint::max();  // Of the attempt that `limit_` delays.
   std::optional<Round> round_;
   std::optional<ProposedEpoch> proposed_epoch_;
   // Of each node's last request or result. Shards can poll a replica that is no cell in this map.
