@@ -70,12 +70,21 @@ class NodeReplay {
 
   void RunEpoch(const TracedEpoch& epoch) {
     const bool is_searched = ++epoch_count_ % options_.search_interval == 0;
-    const auto splice = std::make_shared<const Splice>(epoch.splice);
+    const auto splice = std::make_shared<const Splice>(
+        previous_epoch_ != nullptr ? previous_epoch_->splice : Splice());
     for (size_t slot = 0; slot < stores_.size(); ++slot) {
       LinkStore& store = *stores_[slot];
       const LabelledUpdates& batch = epoch.slots[slot];
       SearchResult result;
       const double start_cpu_ms = ReadClockMs(CLOCK_PROCESS_CPUTIME_ID);
+      apply_ms_.push_back(MeasureMs([&] {
+        if (previous_epoch_ == nullptr) return;
+        store.RecordElapsedTime(
+            std::chrono::microseconds(static_cast<int64_t>(1000 * options_.epoch_period_ms)));
+        store.ApplySplice(splice);
+        store.ApplyUpdates(previous_epoch_->slots[slot].updates,
+                           previous_epoch_->slots[slot].labels);
+      }));
       search_ms_.push_back(MeasureMs([&] {
         if (!is_searched) return;
         result = store.Search(batch.updates, epoch.fragments, options_.mode);
@@ -83,17 +92,13 @@ class NodeReplay {
       SPANTREE_CHECK(
           !is_searched || HashCertificate(result.certificate) == epoch.certificate_hashes[slot],
           "epoch={} slot={}", epoch_count_, slot);
-      apply_ms_.push_back(MeasureMs([&] {
-        store.RecordElapsedTime(
-            std::chrono::microseconds(static_cast<int64_t>(1000 * options_.epoch_period_ms)));
-        store.ApplySplice(splice);
-        store.ApplyUpdates(batch.updates, batch.labels);
-      }));
+      merge_ms_.push_back(MeasureMs([&] { store.MergeNewestTier(); }));
       total_cpu_ms_.push_back(ReadClockMs(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_ms);
       total_ms_.push_back(search_ms_.back() + apply_ms_.back());
       examined_percent_.push_back(100.0 * result.examined_count / store.GetLinkCount());
       tier_counts_.push_back(store.GetTierCount());
     }
+    previous_epoch_ = &epoch;
     AdvanceJob(jobs_[0], &LinkStore::StartCompaction);
     AdvanceJob(jobs_[1], &LinkStore::StartSecondCompaction);
   }
@@ -101,6 +106,7 @@ class NodeReplay {
   void PrintResults() const {
     PrintDistribution("search ms", search_ms_);
     PrintDistribution("apply ms", apply_ms_);
+    PrintDistribution("merge ms", merge_ms_);
     PrintDistribution("examined %", examined_percent_);
     PrintMeansOverTime("search ms", search_ms_);
     PrintMeansOverTime("examined %", examined_percent_);
@@ -143,8 +149,10 @@ class NodeReplay {
   double initial_bytes_;
   std::array<RunningJob, 2> jobs_;
   size_t epoch_count_ = 0;
+  const TracedEpoch* previous_epoch_ = nullptr;  // Applied directly before the next search.
   std::vector<double> search_ms_;
   std::vector<double> apply_ms_;
+  std::vector<double> merge_ms_;  // After the search, so no epoch waits for it.
   std::vector<double> total_ms_;
   std::vector<double> total_cpu_ms_;  // Of all threads.
   std::vector<double> examined_percent_;

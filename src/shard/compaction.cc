@@ -50,8 +50,10 @@ bool Compaction::ApplyLaterSplices() {
 
 void Compaction::BuildResult() {
   GetSharedThreadLimit() = &thread_limit_;
+  GetSharedYieldFlag() = &yields_to_searches_;
   BuildOutputs();
   GetSharedThreadLimit() = nullptr;
+  GetSharedYieldFlag() = nullptr;
 }
 
 void Compaction::BuildOutputs() {

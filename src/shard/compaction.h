@@ -27,8 +27,14 @@ class Compaction {
   // its time.
   void CancelIndexing() { is_indexed_ = false; }
   // Takes a share of the interval between two jobs. The sum decides the threads of BuildResult's
-  // next loops.
-  void AddBacklog(double backlog) { thread_limit_ = ChooseJobThreadCount(backlog_ += backlog); }
+  // next loops, unless the job `is_urgent` and gets all. Until the sum reaches 1, those loops pause
+  // during searches, which would otherwise wait for their preempted threads.
+  void AddBacklog(double backlog, bool is_urgent) {
+    backlog_ += backlog;
+    is_urgent_ |= is_urgent;
+    thread_limit_ = ChooseJobThreadCount(is_urgent_ ? 1 : backlog_);
+    yields_to_searches_ = backlog_ < 1;
+  }
   void BuildResult();
   // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it
   // has copied from them, and inserts its parts above them.
@@ -47,7 +53,9 @@ class Compaction {
   const CompactionPlan plan_;
   std::atomic<bool> is_indexed_;
   double backlog_ = 0;
+  bool is_urgent_ = false;
   std::atomic<size_t> thread_limit_ = 1;
+  std::atomic<bool> yields_to_searches_ = true;
   const bool may_build_prefix_;
   size_t end_index_;
   std::vector<Tier> inputs_;  // From the bottom tier on.

@@ -3,6 +3,7 @@
 #include "graph/array_codec.h"
 #include "graph/check.h"
 #include "graph/parallel_algorithms.h"
+#include "graph/thread_priority.h"
 #include "shard/compaction.h"
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
@@ -102,6 +103,7 @@ LinkStore::~LinkStore() = default;
 
 void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
   if (tiers_.empty()) return;
+  MergeNewestTier();
   policy_.RecordSplice(splice->piece_count(), GetLinkCount());
   if (splice->piece_count() == 1) return;
   AddJobBacklog(GetRelativeBacklog(splice->piece_count(), /*update_count=*/0, GetLinkCount()));
@@ -128,7 +130,7 @@ void LinkStore::AddJobBacklog(double backlog) {
   const bool is_urgent = policy_.IsEager() || (policy_.NeedsIndexes() && !tiers_.empty() &&
                                                tiers_.front().LacksRangeIndex());
   for (const auto& compaction : {first_compaction_, second_compaction_}) {
-    if (compaction) compaction->AddBacklog(is_urgent ? 1 : backlog);
+    if (compaction) compaction->AddBacklog(backlog, is_urgent);
   }
 }
 
@@ -146,6 +148,7 @@ bool LinkStore::MaintainsIndexes() const {
 
 std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
                                               std::span<const TourPosition> labels) {
+  MergeNewestTier();
   const NetChanges net_changes(tiers_, updates);
   SPANTREE_CHECK(labels.size() == 2 * net_changes.put_count(), "label_count={} put_count={}",
                  labels.size(), net_changes.put_count());
@@ -162,15 +165,21 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
   } else {
     tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
   }
+  if (MaintainsIndexes() && tiers_.back().LacksRangeIndex()) tiers_.back().BuildRangeIndex();
+  has_unmerged_tier_ = true;
+  return net_changes.no_op_indexes();
+}
+
+void LinkStore::MergeNewestTier() {
+  if (!std::exchange(has_unmerged_tier_, false)) return;
   // After the search, a merge has no splice to compose.
   if (!policy_.IsRelabelledBySearch() || tiers_.back().splice().piece_count() == 1)
     MergeInForeground();
-  if (MaintainsIndexes() && tiers_.back().LacksRangeIndex()) tiers_.back().BuildRangeIndex();
-  return net_changes.no_op_indexes();
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
                                SearchMode mode, const ChangedLinksSink& sink) {
+  const ForegroundSection section;
   const NetChanges attempt(tiers_, updates);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {
@@ -218,7 +227,7 @@ CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Frag
 
 std::vector<LabelledLink> LinkStore::LabelCertificate(
     std::span<const CrossingLink> certificate) const {
-  return ConcatenateRanges(certificate.size(), kScanGrainSize, [&](size_t begin, size_t end) {
+  return ConcatenateRanges(certificate.size(), kLookupGrainSize, [&](size_t begin, size_t end) {
     return LabelLinks(tiers_, certificate.subspan(begin, end - begin));
   });
 }
@@ -249,6 +258,7 @@ CompactionConditions LinkStore::GetCompactionConditions() const {
 }
 
 std::optional<BackgroundJob> LinkStore::StartCompaction() {
+  MergeNewestTier();
   // Only a further rebuild step leaves the second job's tiers alone.
   if (first_compaction_ || (second_compaction_ && !IsRebuilding())) return std::nullopt;
   auto plan = SelectBaseCompaction(tiers_, GetCompactionConditions());

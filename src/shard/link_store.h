@@ -73,6 +73,9 @@ class LinkStore {
   // before the next Search. Returns the indexes of the deletes and reprices of absent links.
   std::vector<uint32_t> ApplyUpdates(std::span<const Update> updates,
                                      std::span<const TourPosition> labels);
+  // Merges the tier of the last updates with other small ones. A search need not
+  // wait for this. ApplySplice, ApplyUpdates and StartCompaction call it first.
+  void MergeNewestTier();
 
   // Evaluates an attempt: the net effect of `updates` on this store, over `fragments`. A
   // non-null `sink` takes the changed links before the search, instead of the result.
@@ -124,6 +127,7 @@ class LinkStore {
   void FinishJob(Compaction& compaction);
 
   std::vector<Tier> tiers_;
+  bool has_unmerged_tier_ = false;
   BaseLayout base_;
   // Null unless it is running. The second one's tiers are above those of the first.
   std::shared_ptr<Compaction> first_compaction_;

@@ -31,6 +31,18 @@ Fragments MakeOneCut(uint32_t begin, uint32_t end, uint32_t tour_length) {
   return {StepFunction({{0, 0}, {begin, 1}, {end, 0}}), 2, tour_length};
 }
 
+TEST(LinkStoreTest, SearchDoesNotWaitForTheMergeOfTheLastUpdates) {
+  LinkStore store;
+  for (uint64_t id = 1; id <= 3; ++id) PutLinks({MakeLink(id, 2, 6, 10 - id)}, store);
+  const Fragments cut = MakeOneCut(5, 9, 10);
+  const CrossingLink expected_link = {MakeLink(3, 2, 6, 7), 0, 1};
+  EXPECT_THAT(store.Search({}, cut).certificate, ElementsAre(expected_link));
+  EXPECT_EQ(store.GetTierCount(), 3);
+  store.MergeNewestTier();
+  EXPECT_EQ(store.GetTierCount(), 2);
+  EXPECT_THAT(store.Search({}, cut).certificate, ElementsAre(expected_link));
+}
+
 class TwoCrossingLinksTest : public testing::Test {
  protected:
   TwoCrossingLinksTest() { PutLinks({lighter, heavier}, store); }

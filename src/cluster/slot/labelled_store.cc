@@ -49,7 +49,8 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
   version_ = version;
   label_epoch_ = run.epoch;
   tour_hash_ = run.tour_hash;
-  StartCompactionIfDue();
+  // The caller's search and its next poll come first.
+  runtime_.Schedule(Duration(0), lifetime_.Guard([this] { StartCompactionIfDue(); }));
 }
 
 void LabelledStore::StartCompactionIfDue() {
