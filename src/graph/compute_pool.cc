@@ -1,11 +1,12 @@
 #include "graph/compute_pool.h"
 
 #include <linux/futex.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <chrono>
+#include <algorithm>
 #include <thread>
 #include <utility>
 
@@ -17,37 +18,70 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kMaxSpinDuration = std::chrono::microseconds(100);
-// Several scheduler time slices, so that a thread that shares its core is preempted in each period.
-constexpr auto kPreemptionPeriod = std::chrono::milliseconds(10);
+using namespace std::chrono_literals;
 
-// Whether another thread took the calling thread's core in the last complete period.
-bool WasPreempted(Clock::time_point now) {
-  thread_local Clock::time_point period_end;
+constexpr Clock::duration kMinSpinDuration = 100us;
+constexpr Clock::duration kMaxSpinDuration = 2ms;
+// A loop that finds the threads asleep waits for two or three consecutive wake-ups.
+constexpr int kSpinDurationPerWakeLatency = 4;
+constexpr int kSmoothingWakeCount = 16;
+// Longer than the handler of a message, and shorter than a time slice.
+constexpr Clock::duration kMinCompetingDuration = 500us;
+constexpr Clock::duration kSpinPauseDuration = 50ms;
+constexpr Clock::duration kYieldInterval = 20us;
+constexpr uint32_t kMinWakeCount = 2;
+
+// A moving average. Concurrent updates may lose a sample.
+std::atomic<Clock::duration>& GetSpinDuration() {
+  static std::atomic<Clock::duration> duration = kMinSpinDuration;
+  return duration;
+}
+
+void RecordWakeLatency(Clock::duration latency) {
+  const Clock::duration sample =
+      std::clamp(kSpinDurationPerWakeLatency * latency, kMinSpinDuration, kMaxSpinDuration);
+  const Clock::duration mean = GetSpinDuration();
+  GetSpinDuration() = mean + (sample - mean) / kSmoothingWakeCount;
+}
+
+// Whether another thread took the calling thread's core since the previous call. The time that a
+// hypervisor withholds does not count.
+bool WasPreempted() {
   thread_local int64_t preemption_count = 0;
-  thread_local bool was_preempted = false;
-  if (now >= period_end) {
-    rusage usage = {};
-    getrusage(RUSAGE_THREAD, &usage);
-    was_preempted = std::exchange(preemption_count, usage.ru_nivcsw) != usage.ru_nivcsw;
-    period_end = now + kPreemptionPeriod;
+  rusage usage = {};
+  getrusage(RUSAGE_THREAD, &usage);
+  return std::exchange(preemption_count, usage.ru_nivcsw) != usage.ru_nivcsw;
+}
+
+// With `yields_core`, any other runnable thread of the core takes it at once.
+bool RunSpinLoop(const std::function<bool()>& is_ready, bool yields_core) {
+  thread_local Clock::time_point pause_end;
+  if (is_ready()) return true;
+  Clock::time_point now = Clock::now();
+  if (GetBackgroundThreadFlag() || now < pause_end) return false;
+  const Clock::time_point deadline = now + GetSpinDuration().load();
+  for (Clock::time_point yield_time = now + kYieldInterval; now < deadline;) {
+    if (yields_core && now >= yield_time) {
+      sched_yield();
+      yield_time = now + kYieldInterval;
+    }
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
+    const Clock::time_point previous_time = std::exchange(now, Clock::now());
+    if (now - previous_time > kMinCompetingDuration && WasPreempted()) {
+      pause_end = now + kSpinPauseDuration;
+      return is_ready();
+    }
+    if (is_ready()) return true;
   }
-  return was_preempted;
+  return false;
 }
 
 }  // namespace
 
 bool SpinUntilReady(const std::function<bool()>& is_ready) {
-  if (is_ready()) return true;
-  const Clock::time_point start_time = Clock::now();
-  if (GetBackgroundThreadFlag() || WasPreempted(start_time)) return false;
-  do {
-#ifdef __x86_64__
-    __builtin_ia32_pause();
-#endif
-    if (is_ready()) return true;
-  } while (Clock::now() - start_time < kMaxSpinDuration);
-  return false;
+  return RunSpinLoop(is_ready, /*yields_core=*/false);
 }
 
 ComputePool::ComputePool(size_t thread_count, bool is_background) {
@@ -71,12 +105,30 @@ void ComputePool::PostJob(const std::shared_ptr<Job>& job, size_t run_count) {
     const auto lock = LockQueue();
     queue_.insert(queue_.end(), run_count, job);
   }
-  // One system call wakes all threads, because the first of them may preempt this one.
-  const uint32_t unclaimed_count = unclaimed_count_ += run_count;
+  unclaimed_count_ += run_count;
+  // Otherwise the first thread that claims a run wakes the others.
+  if (spinning_count_ == 0) WakeThreads();
+}
+
+void ComputePool::WakeThreads() {
+  const uint32_t unclaimed_count = unclaimed_count_;
   const uint32_t spinning_count = spinning_count_;
-  if (unclaimed_count > spinning_count) {
-    syscall(SYS_futex, &unclaimed_count_, FUTEX_WAKE_PRIVATE,
-            std::min<size_t>(unclaimed_count - spinning_count, run_count));
+  if (unclaimed_count <= spinning_count) return;
+  // Each wake-up delays this thread too. Where they are slow, the woken threads wake the rest.
+  const uint32_t max_count =
+      std::max<uint32_t>(kMaxSpinDuration / GetSpinDuration().load(), kMinWakeCount);
+  last_wake_time_ = Clock::now();
+  // One system call for all, because the first of them may preempt this thread.
+  syscall(SYS_futex, &unclaimed_count_, FUTEX_WAKE_PRIVATE,
+          std::min(unclaimed_count - spinning_count, max_count));
+}
+
+// Returns at once if a run is unclaimed.
+void ComputePool::SleepUntilWoken() {
+  if (syscall(SYS_futex, &unclaimed_count_, FUTEX_WAIT_PRIVATE, 0, nullptr) == 0 &&
+      !GetBackgroundThreadFlag()) {
+    const Clock::time_point wake_time = last_wake_time_;
+    RecordWakeLatency(Clock::now() - wake_time);
   }
 }
 
@@ -86,10 +138,10 @@ std::shared_ptr<ComputePool::Job> ComputePool::WaitForJob() {
     return count > 0 && unclaimed_count_.compare_exchange_strong(count, count - 1);
   };
   ++spinning_count_;
-  const bool has_job = SpinUntilReady(claim_job);
+  const bool has_job = RunSpinLoop(claim_job, /*yields_core=*/true);
   --spinning_count_;
-  while (!has_job && !claim_job())
-    syscall(SYS_futex, &unclaimed_count_, FUTEX_WAIT_PRIVATE, 0, nullptr);
+  while (!has_job && !claim_job()) SleepUntilWoken();
+  WakeThreads();
   const auto lock = LockQueue();
   std::shared_ptr<Job> job = std::move(queue_.front());
   queue_.pop_front();

@@ -1,9 +1,11 @@
 // The threads behind RunInParallel. An epoch runs about a hundred loops of 10 us to 1 ms, and
-// waking a thread takes tens of microseconds, so a thread spins briefly before it sleeps. It does
-// not spin while it competes for its core. See journal/parallel-forest.md.
+// waking a thread takes from 40 us to over 1 ms, depending on the hypervisor. So a thread spins for
+// a few times the measured wake-up latency before it sleeps, unless it competes for its core.
+// See journal/parallel-forest.md and journal/bounded-search.md.
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -11,8 +13,8 @@
 
 namespace spantree {
 
-// Returns whether `is_ready()` became true within about 100 us. A thread that has recently been
-// preempted calls it only once.
+// Returns whether `is_ready()` became true within 0.1 to 2 ms. A thread that has recently lost its
+// core to another for a time slice calls it only once.
 bool SpinUntilReady(const std::function<bool()>& is_ready);
 
 class ComputePool {
@@ -32,12 +34,15 @@ class ComputePool {
 
  private:
   std::unique_lock<std::mutex> LockQueue();
+  void WakeThreads();
+  void SleepUntilWoken();
   std::shared_ptr<Job> WaitForJob();
 
   std::mutex mutex_;
   std::deque<std::shared_ptr<Job>> queue_;
   alignas(64) std::atomic<uint32_t> unclaimed_count_ = 0;  // Of the elements of `queue_`. A futex.
   std::atomic<uint32_t> spinning_count_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> last_wake_time_{};
 };
 
 }  // namespace spantree

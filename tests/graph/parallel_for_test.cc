@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 #include <latch>
+#include <set>
 #include <stdexcept>
 #include <thread>
 #include <vector>
@@ -24,6 +25,22 @@ TEST(ParallelForTest, NestedLoopsRunEachTaskOnce) {
                   [&](size_t inner) { ++call_counts[outer * kInnerCount + inner]; });
   });
   EXPECT_THAT(call_counts, testing::Each(1));
+}
+
+// The caller wakes only some threads, and no task ends before all have started.
+TEST(ParallelForTest, WakesAllThreadsOfThePool) {
+  const size_t thread_count = GetCoreCount();
+  for (int trial = 0; trial < 20; ++trial) {
+    // Most trials then find the threads asleep.
+    std::this_thread::sleep_for(std::chrono::milliseconds(trial % 5));
+    std::latch all_started(static_cast<ptrdiff_t>(thread_count));
+    std::vector<std::thread::id> ids(thread_count);
+    RunInParallel(thread_count, thread_count, [&](size_t index) {
+      ids[index] = std::this_thread::get_id();
+      all_started.arrive_and_wait();
+    });
+    EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), thread_count);
+  }
 }
 
 TEST(ParallelForTest, RangesCoverEachIndexOnce) {
