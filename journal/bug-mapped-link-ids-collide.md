@@ -8,4 +8,31 @@
 | Fix | In format 2 of the state, 16 of those bits are a hash of the source's name, and a name with another source's range is refused. A state of format 1 keeps its mapping. So does a connector that is set up again while the cluster has its earlier links, which a sample of 10,000 keys reveals. |
 | Not chosen | A number that the cluster assigns would change when a connector is removed and set up again, and its links would exist twice. |
 | Test | `test_postgres_tables.py`: `test_link_keys_of_two_sources_get_different_ids`, `test_source_name_with_the_id_range_of_another_source_is_refused`; `test_postgres_upgrade.py` |
-| Cost | About 2,300 of 400 million keys are hashed twice. A source of format 1 can still collide with others. Site keys must have the same ids in all sources, so they keep the shared range: two sources with 20 million different sites each have a colliding pair with a probability of 0.02%. |
+| Cost | About 2,300 of 400 million keys are hashed twice. |
+
+## Site keys, and link keys of format 1
+
+These keep the shared range: equal site keys must have one id in all sources, and 0.2.0 must compute the same link ids after a rollback.
+Two site keys with one hash, which a search for a collision found, merged two sites. That gives a wrong tree.
+
+**Fix within a database.** A new key is also hashed again if another source's table has its id for another key. Release 0.2.0 reads such ids from the table.
+An advisory lock orders the insertions; without it, two keys of one transaction still collided. Only tables of the same owner are read, since another role's
+policy could run code. Two sources with ranges of their own share the lock, and look nothing up. `test_connector_link_ids.py` has the tests.
+
+**Cost.** Three more round trips for each batch with new keys, and one index lookup for each such key and other source. The table has the seconds for the first copies of three sources
+with 500,000 UUID links and 50,000 sites each, in alternating runs on an overloaded machine. The noise exceeds the difference.
+
+| Other sources | Before | After |
+|---|---|---|
+| 0 | 7.8, 8.3, 9.6 | 7.1, 10.4, 12.3 |
+| 1 | 6.7, 9.1, 10.6 | 7.8, 10.5, 9.6 |
+| 2 | 7.2, 10.6, 11.1 | 9.4, 11.7, 9.3 |
+
+Concurrent copies record their site keys one batch at a time. A connector that hangs with the lock delays the others' new keys by up to 60 s.
+
+**Still open** between databases or roles, as the expected failures of that test show, and for ids that have already collided, or that a running 0.2.0 assigns. Such sources share only the cluster. Neither option below was built.
+
+| Option | Why it fails |
+|---|---|
+| Ask the cluster whether a new key's id is in use | It stores neither a key nor a writer. For a site, use by an equal key is the normal case. For a link, it may be the source's own, after lost transactions or a new setup, and a second id would duplicate it. A link with a NULL cost is not there at all. |
+| Register the keys in the cluster | It needs a replicated table of every key, whereas the catalog of site names holds 250,000. That is a new feature and a new log format. |

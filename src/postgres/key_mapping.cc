@@ -64,7 +64,8 @@ KeyMapping::KeyMapping(const Connection& sibling, const SyncOptions& options,
                        const SyncState& state, Subject subject)
     : connection_(sibling.OpenSibling()),
       subject_(subject),
-      table_(options.GetObjectName() + (subject == Subject::kLinks ? ".link_keys" : ".site_keys")),
+      table_name_(subject == Subject::kLinks ? "link_keys" : "site_keys"),
+      table_(options.GetObjectName() + '.' + table_name_),
       seed_(subject == Subject::kLinks ? HashSourceName(options.source) : 0),
       id_range_(subject == Subject::kLinks && state.HasOwnLinkIdRange()
                     ? GetMappedLinkIdRange(options.source)
@@ -140,6 +141,11 @@ void KeyMapping::ConvertToUtf8(std::span<RowKey* const> keys) {
 }
 
 void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
+  // Their first id would be free again once the source with the colliding key is removed.
+  if (!rehashed_ids_.empty()) {
+    std::erase_if(keys,
+                  [&](std::string_view key) { return rehashed_ids_.contains(std::string(key)); });
+  }
   for (uint64_t rehash_count = 0; !keys.empty(); ++rehash_count) {
     std::vector<std::pair<uint64_t, std::string_view>> entries;
     for (const std::string_view key : std::exchange(keys, {})) {
@@ -154,22 +160,64 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
       key_array.AddText(key);
     }
     const std::initializer_list<std::string> parameters = {id_array.Finish(), key_array.Finish()};
-    const SqlRows insertion = connection_.Execute(
-        fmt::format("INSERT INTO {} SELECT unnest($1::bigint[]), unnest($2::text[]), {} "
-                    "ON CONFLICT DO NOTHING",
-                    table_, rehash_count > 0),
-        parameters);
-    if (insertion.GetAffectedRowCount() == entries.size()) return;
+    if (InsertKeys(parameters, rehash_count > 0) == entries.size()) return;
     const SqlRows collisions = connection_.Execute(fmt::format(R"(
         SELECT number - 1
         FROM unnest($1::bigint[], $2::text[]) WITH ORDINALITY AS batch(id, key, number)
-        JOIN {} stored USING (id) WHERE stored.key <> batch.key)",
+        WHERE NOT EXISTS (SELECT FROM {} stored WHERE stored.id = batch.id AND stored.key = batch.key))",
                                                                table_),
                                                    parameters);
     for (int row = 0; row < collisions.GetRowCount(); ++row) {
       keys.push_back(entries.at(collisions.GetInteger(row, 0)).second);
     }
   }
+}
+
+// The lock orders the insertions of all sources, except between those with ranges of their own. The
+// timeout releases the lock of a connector that hangs.
+uint64_t KeyMapping::InsertKeys(std::initializer_list<std::string> parameters, bool is_rehashed) {
+  connection_.Execute(
+      fmt::format("BEGIN; SET LOCAL idle_in_transaction_session_timeout = '60s'; "
+                  "SELECT pg_advisory_xact_lock{}(hashtextextended('spantree.{}', 0))",
+                  id_range_ == kMappedIdRange ? "" : "_shared", table_name_));
+  std::string sql = fmt::format(
+      "INSERT INTO {} SELECT id, key, {} "
+      "FROM (SELECT unnest($1::bigint[]), unnest($2::text[])) AS batch(id, key) WHERE true",
+      table_, is_rehashed);
+  const std::vector<std::string> other_tables = ListOtherTables();
+  for (const std::string& table : other_tables) {
+    // The first condition is evaluated once. OFFSET keeps the planner from hashing the whole table.
+    sql += fmt::format(R"(
+        AND ((SELECT min(id) > {2} FROM {0} WHERE id >= {1}) IS NOT FALSE OR NOT EXISTS (
+          SELECT FROM {0} other WHERE other.id = batch.id AND other.key <> batch.key OFFSET 0)))",
+                       table, id_range_.min, id_range_.max);
+  }
+  try {
+    const SqlRows insertion = connection_.Execute(sql + " ON CONFLICT DO NOTHING", parameters);
+    connection_.Execute("COMMIT");
+    return insertion.GetAffectedRowCount();
+  } catch (const TransientError&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    connection_.Execute("ROLLBACK");
+    if (ListOtherTables() == other_tables) throw;
+    throw TransientError("the schema of another source was dropped or renamed");
+  }
+}
+
+// Another role's table could run code with this role's privileges.
+std::vector<std::string> KeyMapping::ListOtherTables() {
+  const SqlRows rows = connection_.Execute(R"(
+      SELECT pg_class.oid::regclass FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE relname = $1 AND nspname ^@ 'spantree_' AND relkind = 'r' AND pg_class.oid <> $2::regclass
+        AND nspowner = relowner AND relowner = (SELECT relowner FROM pg_class WHERE oid = $2::regclass)
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'is_rehashed')
+      ORDER BY pg_class.oid)",
+                                           {table_name_, table_});
+  std::vector<std::string> tables;
+  tables.reserve(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row) tables.emplace_back(rows.GetText(row, 0));
+  return tables;
 }
 
 uint64_t KeyMapping::HashKey(std::string_view key, uint64_t rehash_count) const {

@@ -1,5 +1,6 @@
 // Ids for text and UUID keys. An id is a hash of its key, so an update needs no lookup. A table in
 // PostgreSQL records each id with its key, which reveals collisions: the later key is hashed again.
+// The tables of the database's other sources count too, if the same role owns them.
 // The table's rows never change, so they need not be atomic with anything else.
 #pragma once
 
@@ -35,12 +36,17 @@ class KeyMapping {
  private:
   void ConvertToUtf8(std::span<RowKey* const> keys);
   void RecordKeys(std::vector<std::string_view> keys);
+  // Inserts the (id, key) pairs of the two arrays in `parameters`, unless a source has given that
+  // id to another key. Returns the number of new rows.
+  uint64_t InsertKeys(std::initializer_list<std::string> parameters, bool is_rehashed);
+  std::vector<std::string> ListOtherTables();
   uint64_t HashKey(std::string_view key, uint64_t rehash_count) const;
   // Returns false if the key was in the cache.
   bool AddToCache(std::string_view key);
 
   Connection connection_;
   Subject subject_;
+  std::string table_name_;  // The same in the schemas of all sources.
   std::string table_;
   uint64_t seed_;
   IdRange id_range_;
