@@ -58,6 +58,15 @@ void Compaction::BuildResult() {
 
 void Compaction::BuildOutputs() {
   const auto inputs = std::span(inputs_).subspan(plan_.first_index);
+  if (plan_.kind == kReindex) {
+    outputs_ = inputs_;
+    for (Tier& tier : outputs_) {
+      if (!is_indexed_ || !IsReindexingDue(tier)) continue;
+      tier.SetRangeIndex(nullptr);
+      tier.BuildRangeIndex();
+    }
+    return;
+  }
   if (plan_.kind == kRelabel) {
     RelabelTiers(outputs_ = inputs_);
   } else {
@@ -81,11 +90,13 @@ void Compaction::InstallResult(std::vector<Tier>& tiers) {
   const auto inputs = std::span(inputs_).subspan(plan_.first_index);
   const auto pinned_end = tiers.begin() + end_index_;
   const auto pinned = pinned_end - inputs.size();
-  if (plan_.kind == kRelabel) {
+  if (plan_.kind == kRelabel || plan_.kind == kReindex) {
     // After a later splice, the pinned tiers are ahead of the outputs.
     if (!later_splices_.TakeSplices().empty()) return;
     for (size_t index = 0; index < outputs_.size(); ++index) {
-      pinned[index].SetRelabelledSegment(outputs_[index].segment());
+      const Segment& segment = outputs_[index].segment();
+      if (plan_.kind == kRelabel) pinned[index].SetRelabelledSegment(segment);
+      if (plan_.kind == kReindex) pinned[index].SetRangeIndex(segment.range_index);
     }
     return;
   }

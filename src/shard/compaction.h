@@ -36,8 +36,8 @@ class Compaction {
     yields_to_searches_ = backlog_ < 1;
   }
   void BuildResult();
-  // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it
-  // has copied from them, and inserts its parts above them.
+  // A rebuild step removes the links that it has copied from the pinned `tiers`, and inserts its
+  // parts above them. The other jobs replace them.
   void InstallResult(std::vector<Tier>& tiers);
   // Frees the inputs, even if the job's `run` function still exists.
   void ReleaseTiers() {

@@ -298,7 +298,7 @@ void LinkStore::FinishJob(Compaction& compaction) {
   const ptrdiff_t added_count = std::ssize(tiers_) - previous_tier_count;
   if (plan.kind == CompactionPlan::Kind::kRebuild) base_.end_index += added_count;
   if (second_compaction_) second_compaction_->ShiftPinnedTiers(added_count);
-  if (plan.first_index == 0) search_overhead_ns_ = 0;
+  if (plan.first_index == 0 && plan.kind != CompactionPlan::Kind::kReindex) search_overhead_ns_ = 0;
   RemoveEmptyTiers();
 }
 

@@ -119,9 +119,7 @@ bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& c
   }
   if (!conditions.needs_indexes) return false;
   // Ski rental: index again once the searches have lost as much time as that takes.
-  const bool is_outdated =
-      piece_count > 0 || std::ranges::any_of(tiers, &Tier::HasDeadIndexEntries);
-  return (is_outdated && GetRelativeOverhead(conditions.search_overhead_ns, link_count) >= 1) ||
+  return (piece_count > 0 && GetRelativeOverhead(conditions.search_overhead_ns, link_count) >= 1) ||
          std::ranges::any_of(tiers, &Tier::LacksRangeIndex);
 }
 
@@ -184,6 +182,11 @@ size_t ChooseJobThreadCount(double backlog) {
   return 1 + static_cast<size_t>(share * static_cast<double>(GetComputeThreadCount() - 1));
 }
 
+bool IsReindexingDue(const Tier& tier) {
+  const RangeIndex* const index = tier.segment().range_index.get();
+  return index && GetRelativeOverhead(index->dead_entry_cost_ns(), tier.GetStoredCount()) >= 1;
+}
+
 bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count) {
   return kMaxLinksPerPrefixStep * step_count > store_link_count;
 }
@@ -197,6 +200,10 @@ std::optional<CompactionPlan> SelectBaseCompaction(std::span<const Tier> tiers,
     return PlanRebuildStep(tiers, base.StartRebuild(tiers.size()));
   }
   if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel, 0, tiers.size()};
+  for (size_t end = tiers.size(); end > 0 && conditions.needs_indexes; --end) {
+    if (!IsReindexingDue(tiers[end - 1])) continue;
+    return CompactionPlan{kReindex, 0, std::max(end, base.end_index)};
+  }
   return std::nullopt;
 }
 

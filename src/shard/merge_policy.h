@@ -16,7 +16,8 @@ inline constexpr uint64_t kMinLinksPerPiece = 8;
 struct CompactionPlan {
   enum class Kind : uint8_t {
     kMerge,    // Replaces tiers above the base with one.
-    kRelabel,  // Moves all tiers to current coordinates and indexes them, without copying links.
+    kRelabel,  // Moves all tiers to current coordinates, without copying their links.
+    kReindex,  // Replaces the range indexes of the tiers that satisfy IsReindexingDue.
     kRebuild,  // One step of a rebuild.
   };
 
@@ -60,11 +61,14 @@ SpliceBacklog ClassifySpliceBacklog(std::span<const Tier> tiers);
 // `piece_count` pieces and `update_count` updates take in a store of `link_count` links.
 double GetRelativeBacklog(uint64_t piece_count, uint64_t update_count, uint64_t link_count);
 // The share of the interval between two relabellings in which searches lose `overhead_ns` to
-// outdated coordinates and dead index entries.
+// outdated coordinates.
 double GetRelativeOverhead(uint64_t overhead_ns, uint64_t link_count);
 // The threads of a job since whose start a relative `backlog` has arrived. A job on all cores
 // preempts the threads of the epochs despite its lower priority, so it gets few unless it is late.
 size_t ChooseJobThreadCount(double backlog);
+
+// Whether the dead entries of the tier's range index have cost enough to repay a new one.
+bool IsReindexingDue(const Tier& tier);
 
 // Whether a tier gets a KeyPrefix, if its splice adds `step_count` steps to large fragments.
 bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count);
@@ -72,7 +76,7 @@ bool IsKeyPrefixDue(uint64_t step_count, uint64_t store_link_count);
 // What decides, besides the sizes of the tiers, which job runs.
 struct CompactionConditions {
   BaseLayout base;
-  // The sum of CutSearchResult::overhead_ns since the last relabelling.
+  // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
   // The mean size of a splice if relabelling is eager, else 0.
   uint64_t eager_piece_count = 0;
@@ -84,7 +88,7 @@ struct CompactionConditions {
   bool has_snapshot = false;
 };
 
-// A rebuild step or a relabelling.
+// A rebuild step, a relabelling or a reindexing.
 std::optional<CompactionPlan> SelectBaseCompaction(std::span<const Tier> tiers,
                                                    const CompactionConditions& conditions);
 // A merge of the top tier and lower ones from `first_index` on.

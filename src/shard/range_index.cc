@@ -57,7 +57,6 @@ RangeIndex::RangeIndex(std::span<const Link> links, std::span<const Label> label
                        const LinkBitmap& is_live)
     : next_rank_shift_(std::bit_width(links.size() / UINT16_MAX)),
       link_count_(links.size()),
-      indexed_link_count_(is_live.CountSetBits(0, links.size())),
       sample_stride_(links.size() / kSampledKeyCount + 1) {
   SPANTREE_CHECK(!links.empty() && links.size() <= INT32_MAX, "link_count={}", links.size());
   for (size_t rank = 0; rank < links.size(); rank += sample_stride_) {

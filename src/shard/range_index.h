@@ -1,4 +1,5 @@
-// An index of the lightest links that leave each aligned range of tour positions. Immutable.
+// An index of the lightest links that leave each aligned range of tour positions. Only its
+// count of lost time changes.
 //
 // A link's *rank* is its index in its segment, so ranks are in LinkKey order. Each link has one
 // entry per site. The ranges form a tree of fan-out 8:
@@ -13,6 +14,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "graph/link.h"
@@ -47,8 +49,9 @@ class RangeIndex {
   int block_shift() const { return block_shift_; }
   uint32_t block_count() const { return block_count_; }
   size_t link_count() const { return link_count_; }
-  // The links that were live when the index was built.
-  size_t indexed_link_count() const { return indexed_link_count_; }
+  // The estimated time that searches have lost to dead entries, in all stores that share the index.
+  uint64_t dead_entry_cost_ns() const { return dead_entry_cost_ns_; }
+  void AddDeadEntryCost(uint64_t cost_ns) const { dead_entry_cost_ns_ += cost_ns; }
   // That of the blocks. It is 0 if they are buckets.
   int top_level() const { return top_level_; }
   // A node of `level` has 2^GetNodeShift(level) positions.
@@ -129,9 +132,9 @@ class RangeIndex {
   std::vector<LargeArray<Reach>> reaches_;  // By level, from 1.
   int next_rank_shift_;
   size_t link_count_;
-  size_t indexed_link_count_;
   size_t sample_stride_;
   std::vector<LinkKey> sampled_keys_;  // Of the ranks that are multiples of `sample_stride_`.
+  mutable std::atomic<uint64_t> dead_entry_cost_ns_ = 0;
 };
 
 }  // namespace spantree

@@ -42,7 +42,6 @@ size_t Tier::CountLinksThrough(LinkKey key) const {
 }
 
 void Tier::BuildSearchIndexes() {
-  if (HasDeadIndexEntries()) segment_.range_index.reset();
   if (LacksRangeIndex()) BuildRangeIndex();
   ComputeInverse();
 }

@@ -44,7 +44,6 @@ class Tier {
   size_t CountLinksThrough(LinkKey key) const;
 
   // Builds the inverse and the range index, unless the tier has them or is too small to need them.
-  // Replaces a range index that has dead entries.
   void BuildSearchIndexes();
   // Does nothing if the tier has an inverse, or if its splice is the identity.
   void ComputeInverse();
@@ -60,8 +59,9 @@ class Tier {
   bool LacksRangeIndex() const {
     return live_count_ >= kMinIndexedLinkCount && !segment_.range_index;
   }
-  bool HasDeadIndexEntries() const {
-    return segment_.range_index && segment_.range_index->indexed_link_count() > live_count_;
+  // `index` is null, or has the tier's live links in its coordinates.
+  void SetRangeIndex(std::shared_ptr<const RangeIndex> index) {
+    segment_.range_index = std::move(index);
   }
   // `segment` has the same links in other coordinates, which all lower tiers must move to as well:
   // the tier's splice becomes the identity.

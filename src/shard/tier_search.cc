@@ -101,7 +101,7 @@ class TierSearch::Worker {
   ~Worker() {
     budget_.AddCost(cost_ns_ - reported_cost_ns_);
     budget_.AddExaminedLinks(examined_count_);
-    budget_.AddOverhead(overhead_ns_);
+    if (overhead_ns_ > 0) index_.AddDeadEntryCost(overhead_ns_);
     if (mixed_targets_.empty()) return;
     const std::scoped_lock lock(round_.mutex);
     round_.mixed_targets.insert(round_.mixed_targets.end(), mixed_targets_.begin(),

@@ -150,6 +150,38 @@ TEST_F(CompactionTest, LateJobOmitsItsIndexesBeforeTheForegroundRelabels) {
   EXPECT_TRUE(IsBaseIndexed());
 }
 
+TEST_F(CompactionTest, ReindexingReplacesOnlyTheIndexThatHasLostTime) {
+  const auto get_index = [&](size_t tier_index) {
+    return store.tiers()[tier_index].segment().range_index;
+  };
+  AddPendingPieces(500);
+  const uint64_t piece_count = CountPendingPieces(store.tiers());
+  const std::array old_indexes = {get_index(0), get_index(1)};
+  old_indexes[1]->AddDeadEntryCost(1'000'000'000);
+  const auto job = store.StartCompaction();
+  ASSERT_TRUE(job);
+  model.ApplyUpdates(model.MakeUpdates(200), store);
+  job->run();
+  job->finish();
+  EXPECT_EQ(get_index(0), old_indexes[0]);
+  ASSERT_NE(get_index(1), nullptr);
+  EXPECT_NE(get_index(1), old_indexes[1]);
+  EXPECT_EQ(CountPendingPieces(store.tiers()), piece_count);
+  CompareSearches();
+}
+
+TEST_F(CompactionTest, ReindexingIsDiscardedAfterAForegroundRelabelling) {
+  store.tiers().front().segment().range_index->AddDeadEntryCost(1'000'000'000);
+  const auto job = store.StartCompaction();
+  ASSERT_TRUE(job);
+  job->run();
+  for (int epoch = 0; epoch < 100 && IsBaseIndexed(); ++epoch) AddPendingPieces(kLinkCount / 20);
+  ASSERT_FALSE(IsBaseIndexed());
+  job->finish();
+  EXPECT_FALSE(IsBaseIndexed());
+  CompareSearches();
+}
+
 TEST_F(CompactionTest, JobThatNeverRunsCannotHoldUnboundedSplices) {
   AddPendingPieces(kLinkCount / 7);
   const auto job = store.StartCompaction();
