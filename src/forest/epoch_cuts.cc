@@ -12,16 +12,22 @@ namespace {
 // An update of a tree link.
 struct Hit {
   uint32_t entry_token;  // Identifies the link.
-  uint32_t update_index;
+  uint32_t update_index : 31;
+  uint32_t has_virtual_link : 1;  // Whether the link's upper site has one.
   const TreeLink* link;
 };
 
-// Each in tour order.
+// The links are in tour order.
 struct ChangedTreeLinks {
   UninitializedVector<TreeLink> cut_links;     // In their state at the base epoch.
   UninitializedVector<TreeLink> dearer_links;  // The cut links that kept their sites, at new costs.
   UninitializedVector<TreeLink> cheaper_links;  // At their new costs.
+  UninitializedVector<TreeLinkId> virtual_link_ids;  // At the sites of cut links. May repeat.
 };
+
+TreeLinkId GetUpperVirtualLinkId(const TreeLink& link) {
+  return GetTreeLinkId(MakeVirtualLink(GetSite(link.link, 1 - link.GetChildSide())));
+}
 
 // Returns the hits by link and then by update. They point into `link_batches`.
 UninitializedVector<Hit> FindHits(const LayeredTree& tree, std::span<const Update> updates,
@@ -44,7 +50,11 @@ UninitializedVector<Hit> FindHits(const LayeredTree& tree, std::span<const Updat
     hits.resize(hit_count);
     const auto& links = link_batches[begin / batch_size] =
         tree.GetTreeLinks(std::span(locations).first(hit_count));
+    ids.resize(hit_count);
+    std::ranges::transform(links, ids.begin(), GetUpperVirtualLinkId);
+    locations = tree.LocateLinks(ids);
     for (size_t index = 0; index < hit_count; ++index) {
+      hits[index].has_virtual_link = locations[index].IsPresent() ? 1 : 0;
       hits[index].entry_token = std::ranges::min(links[index].tokens).value;
       hits[index].link = &links[index];
     }
@@ -97,28 +107,22 @@ ChangedTreeLinks FindChangedTreeLinks(const LayeredTree& tree, std::span<const U
   };
   AppendSelected(hits.size(), changed.cut_links, is_cut,
                  [&](size_t index) { return *hits[index].link; });
+  AppendSelected(
+      hits.size(), changed.virtual_link_ids,
+      [&](size_t index) { return hits[index].has_virtual_link != 0 && is_cut(index); },
+      [&](size_t index) { return GetUpperVirtualLinkId(*hits[index].link); });
   return changed;
 }
 
 // Also cuts the virtual links at the sites of `cut_links`, so that a site that loses all its links
 // is always a fragment by itself. Preserves the tour order.
-void CutVirtualLinks(const LayeredTree& tree, UninitializedVector<TreeLink>& cut_links) {
-  const auto locations =
-      ConcatenateRanges(cut_links.size(), kScanGrainSize, [&](size_t begin, size_t end) {
-        const ComputeThreadLimit limit(1);
-        std::vector<LinkLocation> part =
-            tree.LocateLinks(GenerateValues(end - begin, [&](size_t index) {
-              const TreeLink& cut = cut_links[begin + index];
-              return GetTreeLinkId(MakeVirtualLink(GetSite(cut.link, 1 - cut.GetChildSide())));
-            }));
-        std::erase_if(part, [](LinkLocation location) { return !location.IsPresent(); });
-        return part;
-      });
-  if (locations.empty()) return;
+void CutVirtualLinks(const LayeredTree& tree, std::span<const TreeLinkId> virtual_link_ids,
+                     UninitializedVector<TreeLink>& cut_links) {
+  if (virtual_link_ids.empty()) return;
   const auto get_entry_token = [](const TreeLink& link) {
     return std::ranges::min(link.tokens).value;
   };
-  UninitializedVector<TreeLink> links = tree.GetTreeLinks(locations);
+  UninitializedVector<TreeLink> links = tree.GetTreeLinks(tree.LocateLinks(virtual_link_ids));
   RadixSort(links, get_entry_token);
   links.erase(std::ranges::unique(links, {}, &TreeLink::tokens).begin(), links.end());
   UninitializedVector<TreeLink> merged(cut_links.size() + links.size());
@@ -153,7 +157,7 @@ std::vector<CrossingLink> SortDearerLinks(std::span<const TreeLink> dearer_links
 EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates) {
   const StageThreadLimit limit(updates.size());
   ChangedTreeLinks changed = FindChangedTreeLinks(forest.lookup_tree(), updates);
-  CutVirtualLinks(forest.lookup_tree(), changed.cut_links);
+  CutVirtualLinks(forest.lookup_tree(), changed.virtual_link_ids, changed.cut_links);
   EpochCuts cuts = {.links = std::move(changed.cut_links),
                     .cheaper_links = ChangeTable<TreeLink>(std::move(changed.cheaper_links))};
   Fragments& fragments = cuts.fragments;
