@@ -352,12 +352,10 @@ void BoruvkaTree::AscendFromClusters(std::span<Climber> climbers) const {
 }
 
 void BoruvkaTree::CompressPaths(std::span<const Terminal> terminals, CompressedPaths& paths) const {
-  UninitializedVector<Climber> climbers(terminals.size());
-  for (size_t index = 0; index < terminals.size(); ++index) {
-    keys_->tokens.PrefetchRank(
-        terminals[std::min(index + kPrefetchDistance, terminals.size() - 1)].position);
-    const auto [group, position, node] = terminals[index];
-    climbers[index] = {0, group, keys_->tokens.GetRank(position), node};
+  LargeVector<Climber> climbers;
+  climbers.reserve(terminals.size());
+  for (const auto [group, position, node] : terminals) {
+    climbers.push_back({0, group, keys_->tokens.GetRank(position), node});
   }
   const size_t first_edge = paths.edges.size();
   paths.edges.reserve(first_edge + climbers.size());
@@ -373,13 +371,8 @@ void BoruvkaTree::CompressPaths(std::span<const Terminal> terminals, CompressedP
     climbers.resize(kept_count);
     is_leaf_level ? AscendFromLeaves(climbers) : AscendFromClusters(climbers);
   }
-  const auto edges = std::span(paths.edges).subspan(first_edge);
-  for (size_t index = 0; index < edges.size(); ++index) {
-    if (index + kPrefetchDistance < edges.size()) {
-      __builtin_prefetch(link_keys_ + edges[index + kPrefetchDistance].key.id.value);
-    }
-    const uint64_t node = edges[index].key.id.value;
-    edges[index].key = node == 0 ? kEmptyPathKey : link_keys_[node];
+  for (auto& edge : std::span(paths.edges).subspan(first_edge)) {
+    edge.key = edge.key.id.value == 0 ? kEmptyPathKey : link_keys_[edge.key.id.value];
   }
 }
 
