@@ -1,7 +1,10 @@
 #include "forest/boruvka_tree.h"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
+#include <mutex>
+#include <numeric>
 #include <utility>
 
 #include "forest/parallel_tasks.h"
@@ -18,6 +21,9 @@ constexpr int kSelectedShift = 17;
 constexpr uint32_t kParentRange = 1U << (kSelectedShift - 1);
 constexpr uint32_t kSelectedRange = 1U << (32 - kSelectedShift);
 constexpr uint32_t kLeavesPerBlock = 8192;
+
+// A task takes about a millisecond, since a background job pauses only between its tasks.
+constexpr size_t kMaxVerticesPerTask = 1 << 18;
 
 }  // namespace
 
@@ -94,23 +100,33 @@ BoruvkaTree::BoruvkaTree(const BaseNodes& nodes)
 
 void BoruvkaTree::PackLeaves(std::span<const Cluster> level) {
   leaves_ = AllocateResident<Leaf>(level.size());
-  // The parents are numbered in the order of their top nodes, so most are near this one.
-  uint32_t next_parent = 0;
-  for (uint32_t node = 0; node < level.size(); ++node) {
-    if (node % kLeavesPerBlock == 0) parent_origins_.push_back(next_parent);
-    const LeafLinks links = {static_cast<uint32_t>(level[node].selected_link), level[node].parent};
-    next_parent += links.parent == next_parent ? 1 : 0;
-    const uint32_t selected_offset = links.selected_node - node;
-    const uint32_t parent_offset = links.parent - parent_origins_.back();
-    if (selected_offset + kSelectedRange / 2 < kSelectedRange &&
-        parent_offset + kParentRange / 2 < kParentRange) [[likely]] {
-      leaves_[node].packed_links = selected_offset << kSelectedShift | parent_offset % kParentRange
-                                                                           << 1;
-    } else {
-      leaves_[node].packed_links = 2 * far_leaves_.size() + 1;
-      far_leaves_.push_back(links);
+  parent_origins_.resize((level.size() + kLeavesPerBlock - 1) / kLeavesPerBlock);
+  std::mutex far_leaves_mutex;
+  RunRangesInParallel(level.size(), kLeavesPerBlock, [&](size_t begin, size_t end) {
+    // The parents are numbered in the order of their top nodes, so most are near their median.
+    std::array<uint32_t, 15> samples;
+    for (size_t index = 0; index < samples.size(); ++index) {
+      samples[index] = level[begin + (end - begin) * index / samples.size()].parent;
     }
-  }
+    std::ranges::sort(samples);
+    const uint32_t origin = parent_origins_[begin / kLeavesPerBlock] = samples[samples.size() / 2];
+    std::vector<uint32_t> far_nodes;
+    for (uint32_t node = begin; node < end; ++node) {
+      const uint32_t selected_offset = static_cast<uint32_t>(level[node].selected_link) - node;
+      const uint32_t parent_offset = level[node].parent - origin;
+      leaves_[node].packed_links =
+          (selected_offset << kSelectedShift) | ((parent_offset % kParentRange) << 1);
+      if (selected_offset + kSelectedRange / 2 >= kSelectedRange ||
+          parent_offset + kParentRange / 2 >= kParentRange) [[unlikely]] {
+        far_nodes.push_back(node);
+      }
+    }
+    const std::scoped_lock lock(far_leaves_mutex);
+    for (const uint32_t node : far_nodes) {
+      leaves_[node].packed_links = 2 * far_leaves_.size() + 1;
+      far_leaves_.push_back({static_cast<uint32_t>(level[node].selected_link), level[node].parent});
+    }
+  });
   far_leaves_.shrink_to_fit();
 }
 
@@ -142,65 +158,106 @@ BoruvkaTree::ContractedTree BoruvkaTree::BuildLevel(std::span<const uint32_t> pa
                                                     uint32_t next_level_start,
                                                     Cluster* level) const {
   const uint32_t count = parents.size();
-
-  // 1. Each vertex selects its lightest link.
-  ForEachIndex(count, [&](uint32_t vertex) { level[vertex] = {get_weight(vertex), kUnassigned}; });
-  const auto get_later_parent = [&](uint32_t vertex) {
+  const size_t range_size = std::min(ChooseRangeSize(count, kScanGrainSize), kMaxVerticesPerTask);
+  const size_t range_count = (count + range_size - 1) / range_size;
+  // Calls visit(range index, begin, end) for ranges of the vertices but the root.
+  const auto visit_ranges = [&](const auto& visit) {
+    RunRangesInParallel(count, range_size, [&](uint32_t begin, uint32_t end) {
+      visit(begin / range_size, std::max(begin, 1U), end);
+    });
+  };
+  const auto get_later_parent = [=](uint32_t vertex) {
     return &level[parents[std::min(vertex + 4 * kPrefetchDistance, count - 1)]];
   };
-  level[0].selected_link =
-      get_weight(std::find(parents.begin() + 1, parents.end(), 0) - parents.begin());
-  for (uint32_t vertex = 1; vertex < count; ++vertex) {
-    __builtin_prefetch(get_later_parent(vertex));
+
+  // 1. Each vertex selects its lightest link. Few have their parent in another range.
+  const auto offer_link = [=, this](uint32_t vertex) {
     Cluster& parent = level[parents[vertex]];
     const Weight previous = parent.selected_link;
     const Weight weight = get_weight(vertex);
     parent.selected_link = previous ^ weight ^ GetHeavier(previous, weight);
+  };
+  level[0] = {get_weight(std::find(parents.begin() + 1, parents.end(), 0) - parents.begin()),
+              next_level_start};
+  std::vector<std::vector<uint32_t>> deferred_vertices(range_count);
+  visit_ranges([&](size_t range, uint32_t begin, uint32_t end) {
+    for (uint32_t vertex = begin; vertex < end; ++vertex) {
+      level[vertex] = {get_weight(vertex), kUnassigned};
+    }
+    for (uint32_t vertex = begin; vertex < end; ++vertex) {
+      __builtin_prefetch(get_later_parent(vertex));
+      if (parents[vertex] - begin < end - begin) [[likely]] {
+        offer_link(vertex);
+      } else {
+        deferred_vertices[range].push_back(vertex);
+      }
+    }
+  });
+  for (const std::vector<uint32_t>& vertices : std::exchange(deferred_vertices, {})) {
+    std::ranges::for_each(vertices, offer_link);
   }
 
   // 2. A vertex whose parent link nobody selected is the top of a new cluster.
-  uint32_t next_count = 1;
-  level[0].parent = next_level_start;
-  for (uint32_t vertex = 1; vertex < count; ++vertex) {
-    __builtin_prefetch(get_later_parent(vertex));
-    const auto link = static_cast<uint32_t>(get_weight(vertex));
-    const uint32_t is_top =
-        static_cast<uint32_t>(static_cast<uint32_t>(level[vertex].selected_link) != link) &
-        (static_cast<uint32_t>(level[parents[vertex]].selected_link) != link);
-    level[vertex].parent = (next_level_start + next_count) | (is_top - 1);
-    next_count += is_top;
-  }
-
-  // 3. Every other vertex joins the cluster of its parent, which usually precedes it.
-  for (uint32_t vertex = 1; vertex < count; ++vertex) {
-    __builtin_prefetch(get_later_parent(vertex));
-    const uint32_t own = level[vertex].parent;
-    const uint32_t inherited = level[parents[vertex]].parent;
-    // Without a branch: `inherited` if `own` is kUnassigned, else `own`.
-    level[vertex].parent = own & (inherited | (static_cast<uint32_t>(own == kUnassigned) - 1));
-    if (level[vertex].parent != kUnassigned) continue;
-    uint32_t top = vertex;
-    while (level[top].parent == kUnassigned) top = parents[top];
-    for (uint32_t below = vertex; below != top; below = parents[below]) {
-      level[below].parent = level[top].parent;
+  std::vector<uint32_t> offsets(range_count + 1, 1);  // By range: the clusters before its own.
+  visit_ranges([&](size_t range, uint32_t begin, uint32_t end) {
+    uint32_t top_count = 0;
+    for (uint32_t vertex = begin; vertex < end; ++vertex) {
+      __builtin_prefetch(get_later_parent(vertex));
+      const auto link = static_cast<uint32_t>(get_weight(vertex));
+      const uint32_t is_top =
+          static_cast<uint32_t>(static_cast<uint32_t>(level[vertex].selected_link) != link) &
+          (static_cast<uint32_t>(level[parents[vertex]].selected_link) != link);
+      level[vertex].parent = top_count | (is_top - 1);
+      top_count += is_top;
     }
-  }
+    offsets[range + 1] = top_count;
+  });
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  visit_ranges([&](size_t range, uint32_t begin, uint32_t end) {
+    const uint32_t first_cluster = next_level_start + offsets[range];
+    for (uint32_t vertex = begin; vertex < end; ++vertex) {
+      const uint32_t own = level[vertex].parent;
+      level[vertex].parent = own + (first_cluster & -static_cast<uint32_t>(own != kUnassigned));
+    }
+  });
+
+  // 3. Every other vertex joins the cluster of its parent, which usually precedes it. A task may
+  // also assign the vertices of other ranges, and only to their final clusters.
+  const auto get_cluster = [=](uint32_t vertex) { return std::atomic_ref(level[vertex].parent); };
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  visit_ranges([=](size_t, uint32_t begin, uint32_t end) {
+    for (uint32_t vertex = begin; vertex < end; ++vertex) {
+      __builtin_prefetch(get_later_parent(vertex));
+      const uint32_t own = get_cluster(vertex).load(kRelaxed);
+      const uint32_t inherited = get_cluster(parents[vertex]).load(kRelaxed);
+      // Without a branch: `inherited` if `own` is kUnassigned, else `own`.
+      uint32_t cluster = own & (inherited | (static_cast<uint32_t>(own == kUnassigned) - 1));
+      if (cluster == kUnassigned) {
+        uint32_t top = parents[vertex];
+        while ((cluster = get_cluster(top).load(kRelaxed)) == kUnassigned) top = parents[top];
+        for (uint32_t below = parents[vertex]; below != top; below = parents[below]) {
+          get_cluster(below).store(cluster, kRelaxed);
+        }
+      }
+      get_cluster(vertex).store(cluster, kRelaxed);
+    }
+  });
 
   // 4. The links between clusters remain, in the order of their top vertices. Each vertex writes
   // the next element, and only a top keeps it, so the loop has no branch.
-  ContractedTree next = {AllocateResident<uint32_t>(next_count + 1),
-                         AllocateResident<Weight>(next_count + 1)};
+  ContractedTree next = {AllocateResident<uint32_t>(offsets.back()),
+                         AllocateResident<Weight>(offsets.back())};
   next.parents[0] = 0;
   next.weights[0] = 0;
-  for (uint32_t vertex = 1, index = 1; vertex < count; ++vertex) {
-    __builtin_prefetch(get_later_parent(vertex));
-    const uint32_t parent_cluster = level[parents[vertex]].parent;
-    next.parents[index] = parent_cluster - next_level_start;
-    next.weights[index] = get_weight(vertex);
-    index += level[vertex].parent != parent_cluster;
-  }
-  next.parents.pop_back();
-  next.weights.pop_back();
+  visit_ranges([&](size_t range, uint32_t vertex, uint32_t) {
+    for (uint32_t index = offsets[range], end = offsets[range + 1]; index < end; ++vertex) {
+      __builtin_prefetch(get_later_parent(vertex));
+      const uint32_t parent_cluster = level[parents[vertex]].parent;
+      next.parents[index] = parent_cluster - next_level_start;
+      next.weights[index] = get_weight(vertex);
+      index += level[vertex].parent != parent_cluster;
+    }
+  });
   return next;
 }
 

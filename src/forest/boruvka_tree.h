@@ -37,10 +37,11 @@ class BoruvkaTree : public ReservablePart {
   // comparisons without reading the node. 0 is the weight of an empty path.
   using Weight = uint64_t;
 
-  struct [[gnu::packed]] Cluster {
-    Weight selected_link;
+  struct Cluster {
+    [[gnu::packed, gnu::aligned(4)]] Weight selected_link;
     uint32_t parent;
   };
+  static_assert(sizeof(Cluster) == 12);
   // A cluster of level 0, which has two thirds of all clusters.
   struct [[gnu::packed]] Leaf {
     uint32_t packed_links;  // Decoded by GetLeafLinks.
@@ -72,7 +73,7 @@ class BoruvkaTree : public ReservablePart {
   std::shared_ptr<const NodeKeys> keys_;
   const LinkKey* link_keys_;               // Those of `keys_`.
   UninitializedVector<Leaf> leaves_;       // By node.
-  LargeVector<LeafLinks> far_leaves_;      // Those that do not fit a Leaf.
+  LargeVector<LeafLinks> far_leaves_;      // Those that do not fit a Leaf, in any order.
   std::vector<uint32_t> parent_origins_;   // By block of leaves.
   UninitializedVector<Cluster> clusters_;  // All levels but the last, from level 1.
 };

@@ -21,7 +21,7 @@ struct Hit {
 struct ChangedTreeLinks {
   UninitializedVector<TreeLink> cut_links;     // In their state at the base epoch.
   UninitializedVector<TreeLink> dearer_links;  // The cut links that kept their sites, at new costs.
-  UninitializedVector<TreeLink> cheaper_links;  // At their new costs.
+  UninitializedVector<TreeLink> cheaper_links;       // At their new costs.
   UninitializedVector<TreeLinkId> virtual_link_ids;  // At the sites of cut links. May repeat.
 };
 

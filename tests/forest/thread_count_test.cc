@@ -64,6 +64,37 @@ Outcome RunEpochs(size_t thread_count) {
 
 TEST(ThreadCountTest, DoesNotChangeResults) { EXPECT_TRUE(RunEpochs(1) == RunEpochs(4)); }
 
+// A hub has its children in many ranges of a level, and a path with decreasing or increasing costs
+// is one cluster that spans many.
+TEST(ThreadCountTest, PathIndexOfHubsAndLongClustersFindsPathMaxima) {
+  constexpr uint64_t kLinkCount = 3000;
+  const SmallTasks small_tasks(4, 8);
+  std::mt19937_64 random(1);
+  for (const int64_t cost_step : {-1, 0, 1}) {
+    std::vector<Link> links;
+    std::vector<uint64_t> parents = {0};
+    for (uint64_t site = 1; site <= kLinkCount; ++site) {
+      parents.push_back(site % 1000 < 800 ? site - 1 : site - site % 1000);
+      const auto cost = static_cast<int64_t>(cost_step == 0 ? random() % 50 : cost_step * site);
+      links.push_back({LinkId(site), SiteId(site), SiteId(parents[site]), Cost::FromDecimal(cost)});
+    }
+    const std::unique_ptr<Forest> forest = Forest::Build(links, Epoch(1), Version(1));
+    for (int query = 0; query < 200; ++query) {
+      const uint64_t site_a = random() % kLinkCount;
+      const uint64_t site_b = site_a + 1 + random() % (kLinkCount - site_a);
+      Link expected = links[site_b - 1];
+      for (uint64_t low = site_a, high = site_b; low != high;) {
+        expected = std::max(expected, links[high - 1], IsLighter);
+        high = parents[high];
+        if (high < low) std::swap(low, high);
+      }
+      const std::array<Query, 1> queries = {PathMaxQuery{SiteId(site_a), SiteId(site_b)}};
+      const QueryResults answers = forest->GetView()->AnswerQueries(queries);
+      ASSERT_EQ(std::get<PathMaxResult>(answers.results[0]).link, expected);
+    }
+  }
+}
+
 // Stored deltas name sites by their positions, so the same deltas must always yield the same tour.
 TEST(ThreadCountTest, TourEqualsThatOfRelease010) {
   EXPECT_EQ(RunEpochs(3).position_hash, 3050585530168542727U);
