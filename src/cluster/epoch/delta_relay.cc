@@ -9,16 +9,18 @@ constexpr uint64_t kHopsPerBroadcastSaving = 8;
 }  // namespace
 
 void DeltaRelay::ProposeDelta(const wire::AttemptId& attempt, std::string payload) {
-  wire::Message message;
-  wire::DeltaProposal& proposal = *message.mutable_cluster()->mutable_delta_proposal();
+  wire::DeltaProposal proposal;
   *proposal.mutable_attempt() = attempt;
   proposal.set_coordinator(context_.node);
   proposal.set_payload(std::move(payload));
   // A second copy for the forest replicas would halve the rate of both on this node's link.
   const bool is_streamed = context_.can_stream_delta(proposal.payload().size());
   stream_receivers_ = is_streamed ? ListReceivers() : std::vector<NodeId>();
-  if (!is_streamed) BroadcastProposal(message);
+  wire::Message message;
+  if (!is_streamed) *message.mutable_cluster()->mutable_delta_proposal() = proposal;
+  // The commit has three more hops ahead of it than the other copies, so it leaves first.
   context_.actions.emplace_back(PrepareAction{std::move(proposal)});
+  if (!is_streamed) BroadcastProposal(message);
 }
 
 std::vector<NodeId> DeltaRelay::ListReceivers() const {
