@@ -150,19 +150,17 @@ class KruskalScan {
   // Ski rental: once outdated groups have cost about as much as loading new ones into the cache of
   // each thread, in redundant candidates or in mapped labels.
   bool ShouldPublishGroups() const {
-    constexpr size_t kFragmentsPerCandidate = 4;
+    constexpr size_t kLabelsPerCandidate = 16;
+    constexpr size_t kLabelsPerFragment = 4;
     constexpr size_t kLabelsPerStep = 2;
     constexpr size_t kCellsPerLabel = 8;
     if (is_connected_ || groups_.set_count() == published_set_count_) return false;
-    if (filter_inputs_.empty()) {
-      return kFragmentsPerCandidate * redundant_count_ > groups_.fragment_count();
-    }
-    size_t label_count = 0;
+    size_t label_count = kLabelsPerFragment * groups_.fragment_count();
     for (const FilterInput& input : filter_inputs_) {
       label_count += kLabelsPerStep * input.fragments->steps().size() +
                      input.GetCellCount() * thread_count_ / kCellsPerLabel;
     }
-    return mapped_count_ > label_count;
+    return mapped_count_ + kLabelsPerCandidate * redundant_count_ > label_count;
   }
 
   void PublishGroups() {
