@@ -19,6 +19,12 @@ void StoreValue(Value& target, Value value) {
   std::atomic_ref(target).store(value, std::memory_order_relaxed);
 }
 
+// The edges of one task.
+struct Part {
+  std::span<WeightedEdge> edges;         // Neither selected nor rejected yet.
+  std::span<uint32_t> selected_indexes;  // Has room after it for `edges`.
+};
+
 // A round calls OfferEdges for all remaining edges, and then ContractEdges. Threads may make
 // concurrent calls of the same method.
 class Components {
@@ -43,9 +49,10 @@ class Components {
     return edges.first(kept_count);
   }
 
-  // Attaches each root to the other end of its lightest edge. Returns the other edges, which it
-  // moves to the front.
-  std::span<WeightedEdge> ContractEdges(std::span<WeightedEdge> edges, uint8_t* is_selected) {
+  // Attaches each root to the other end of its lightest edge, which it selects.
+  void ContractEdges(Part& part) {
+    const std::span edges = part.edges;
+    uint32_t* next_index = std::to_address(part.selected_indexes.end());
     size_t kept_count = 0;
     Node unused_node;
     for (size_t index = 0; index < edges.size(); ++index) {
@@ -62,11 +69,12 @@ class Components {
       StoreValue(targets[is_low_lightest + 2 * is_high_lightest]->parent,
                  high ^ ((low ^ high) & -static_cast<uint32_t>(is_high_lightest)));
       StoreValue(remaining_roots[is_low_lightest & is_high_lightest]->lightest_weight, kNoWeight);
-      is_selected[static_cast<uint32_t>(edge.weight)] = is_low_lightest | is_high_lightest;
+      *next_index = static_cast<uint32_t>(edge.weight);
+      next_index += is_low_lightest | is_high_lightest;
       edges[kept_count] = edge;
       kept_count += 1 - (is_low_lightest | is_high_lightest);
     }
-    return edges.first(kept_count);
+    part = {edges.first(kept_count), {part.selected_indexes.data(), next_index}};
   }
 
  private:
@@ -112,28 +120,31 @@ class Components {
 
 }  // namespace
 
-UninitializedVector<uint8_t> SelectSpanningEdges(uint32_t node_count,
-                                                 UninitializedVector<WeightedEdge> edges,
-                                                 const std::function<LinkKey(uint32_t)>& get_key) {
+UninitializedVector<uint32_t> SelectSpanningEdges(uint32_t node_count,
+                                                  UninitializedVector<WeightedEdge> edges,
+                                                  const std::function<LinkKey(uint32_t)>& get_key) {
   Components components(node_count, get_key);
   const IndexRanges ranges(edges.size());
-  std::vector<std::span<WeightedEdge>> parts(ranges.size());
-  UninitializedVector<uint8_t> is_selected(edges.size());
+  std::vector<Part> parts(ranges.size());
+  UninitializedVector<uint32_t> part_indexes(edges.size());
   ranges.VisitRanges([&](size_t range, size_t begin, size_t end) {
-    std::fill_n(&is_selected[begin], end - begin, 0);
-    parts[range] = components.OfferEdges(std::span(edges).subspan(begin, end - begin));
+    parts[range] = {components.OfferEdges(std::span(edges).subspan(begin, end - begin)),
+                    std::span(part_indexes).subspan(begin, 0)};
   });
   while (true) {
     size_t edge_count = 0;
-    for (const std::span<WeightedEdge> part : parts) edge_count += part.size();
-    if (edge_count == 0) return is_selected;
+    for (const Part& part : parts) edge_count += part.edges.size();
+    if (edge_count == 0) break;
     const size_t thread_count = std::min(IndexRanges(edge_count).size(), GetComputeThreadCount());
-    RunInParallel(parts.size(), thread_count, [&](size_t index) {
-      parts[index] = components.ContractEdges(parts[index], is_selected.data());
-    });
     RunInParallel(parts.size(), thread_count,
-                  [&](size_t index) { parts[index] = components.OfferEdges(parts[index]); });
+                  [&](size_t index) { components.ContractEdges(parts[index]); });
+    RunInParallel(parts.size(), thread_count, [&](size_t index) {
+      parts[index].edges = components.OfferEdges(parts[index].edges);
+    });
   }
+  UninitializedVector<uint32_t> selected_indexes;
+  AppendParts(parts, selected_indexes, &Part::selected_indexes);
+  return selected_indexes;
 }
 
 }  // namespace spantree

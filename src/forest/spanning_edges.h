@@ -10,7 +10,7 @@
 namespace spantree {
 
 struct WeightedEdge {
-  // GetCostBits of its key, then its index in the list. The cost bits decide most comparisons.
+  // GetCostBits of its key, then its index. The cost bits decide most comparisons.
   uint64_t weight;
   std::array<uint32_t, 2> nodes;
 };
@@ -19,10 +19,11 @@ constexpr WeightedEdge MakeWeightedEdge(uint32_t index, Cost cost, std::array<ui
   return {uint64_t{GetCostBits(cost)} << 32 | index, nodes};
 }
 
-// Returns 1 for each edge of the forest, and 0 for each other one. Edges are ordered by
-// get_key(index), and then by index. Their nodes are below `node_count`.
-UninitializedVector<uint8_t> SelectSpanningEdges(uint32_t node_count,
-                                                 UninitializedVector<WeightedEdge> edges,
-                                                 const std::function<LinkKey(uint32_t)>& get_key);
+// Returns the indexes of the forest's edges, in an unspecified order. Edges are ordered by
+// get_key(index), and then by index. Their nodes are below `node_count`. The threads divide `edges`
+// into ranges, so it is fastest if neighbouring edges have neighbouring nodes.
+UninitializedVector<uint32_t> SelectSpanningEdges(uint32_t node_count,
+                                                  UninitializedVector<WeightedEdge> edges,
+                                                  const std::function<LinkKey(uint32_t)>& get_key);
 
 }  // namespace spantree

@@ -14,16 +14,17 @@ namespace {
 
 using Edge = CompressedPaths::Edge;
 
-UninitializedVector<uint8_t> SelectByKruskal(uint32_t node_count, const std::vector<Edge>& edges) {
+UninitializedVector<uint32_t> SelectByKruskal(uint32_t node_count, const std::vector<Edge>& edges) {
   std::vector<uint32_t> order(edges.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](uint32_t index) { return edges[index].key; });
   UnionFind components(node_count);
-  UninitializedVector<uint8_t> is_selected(edges.size());
+  UninitializedVector<uint32_t> selected;
   for (const uint32_t index : order) {
-    is_selected[index] = components.Unite(edges[index].node_a, edges[index].node_b) ? 1 : 0;
+    if (components.Unite(edges[index].node_a, edges[index].node_b)) selected.push_back(index);
   }
-  return is_selected;
+  std::ranges::sort(selected);
+  return selected;
 }
 
 void ExpectKruskalResult(uint32_t node_count, const std::vector<Edge>& edges) {
@@ -33,10 +34,10 @@ void ExpectKruskalResult(uint32_t node_count, const std::vector<Edge>& edges) {
       const auto& [key, node_a, node_b] = edges[index];
       return MakeWeightedEdge(index, key.cost, {node_a, node_b});
     });
-    EXPECT_EQ(SelectSpanningEdges(node_count, std::move(weighted_edges),
-                                  [&](uint32_t index) { return edges[index].key; }),
-              SelectByKruskal(node_count, edges))
-        << "thread_count=" << thread_count;
+    auto selected = SelectSpanningEdges(node_count, std::move(weighted_edges),
+                                        [&](uint32_t index) { return edges[index].key; });
+    std::ranges::sort(selected);
+    EXPECT_EQ(selected, SelectByKruskal(node_count, edges)) << "thread_count=" << thread_count;
   }
 }
 
