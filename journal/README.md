@@ -399,6 +399,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-recovery-blocks-previous-release](bug-recovery-blocks-previous-release.md): Release 0.2.0 does not serve after a recovery that recomputes the tree
 - [bug-recovery-cannot-load-checkpoint](bug-recovery-cannot-load-checkpoint.md): A recovered cluster could not load the checkpoint that its plan relied on
 - [bug-recovery-discards-checkpoints](bug-recovery-discards-checkpoints.md): A recovery from a damaged log discarded intact checkpoints
+- [bug-recovery-keeps-uncommitted-offset](bug-recovery-keeps-uncommitted-offset.md): A recovery from checkpoints kept the offset of an uncommitted write
 - [bug-recovery-leaves-endless-drain](bug-recovery-leaves-endless-drain.md): A drain never ended after a recovery
 - [bug-recovery-reuses-future-versions](bug-recovery-reuses-future-versions.md): Two recoveries reused versions that were ahead of the clock
 - [bug-recreated-slot-skips-changes](bug-recreated-slot-skips-changes.md): A slot that was created after a failover made the connector skip changes

@@ -105,6 +105,15 @@ std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySu
   return log;
 }
 
+// The leader of a later term may have replaced the entries that `log` does not show as committed.
+uint64_t FindCatalogVersion(const wire::StoredLogSummary& log, const wire::StoredLogSummary& base) {
+  const auto get_leader_key = [](const wire::History& history) {
+    return std::pair(GetLastTimeline(history).id(), history.last_position().term());
+  };
+  const bool has_same_leader = get_leader_key(log.history()) == get_leader_key(base.history());
+  return has_same_leader ? log.last_version() : log.committed_version();
+}
+
 void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
                                 bool is_chosen) {
   const NodeId node = source.node().id();
@@ -161,6 +170,9 @@ uint64_t EstimateClockOffset(const wire::RecoveryPlan& plan, uint64_t stored_off
 std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan) {
   const LogOwner owner{plan.history().cluster_id(), plan.source_node()};
   StoredLog stored = SegmentStore(files, LogOptions().segment_bytes, owner).ReadLog();
+  std::erase_if(stored.entries, [&](const Entry& entry) {
+    return ToLogHeader(entry.header).version.value > plan.catalog_version();
+  });
   const LogState state = ReplayLogState({std::move(stored.snapshot), std::move(stored.entries)});
   wire::LogSnapshot snapshot;
   SPANTREE_CHECK(snapshot.ParseFromString(state.MakeSnapshot()->encoded), "index={}",

@@ -13,6 +13,9 @@ namespace spantree {
 std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
                                                          const Survivors& survivors);
 
+// Returns the last version of `log` whose writes `base`, a result of FindCheckpointBase, contains.
+uint64_t FindCatalogVersion(const wire::StoredLogSummary& log, const wire::StoredLogSummary& base);
+
 // Throws InputError if the log of `source` has no readable entry, or if a checkpoint follows its
 // end and the operator has not chosen that log.
 void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,

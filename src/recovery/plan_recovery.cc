@@ -101,7 +101,7 @@ void ContinueLaterCheckpoints(wire::DirectorySummary& source, const Survivors& s
     if (!are_logs_intact) CheckLogReachesCheckpoints(source, survivors, is_chosen);
     return;
   }
-  plan.set_catalog_version(source.log().last_version());
+  plan.set_catalog_version(FindCatalogVersion(source.log(), *base));
   *source.mutable_log() = *std::move(base);
 }
 
