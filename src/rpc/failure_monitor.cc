@@ -11,9 +11,11 @@ namespace {
 constexpr int64_t kRecentTimeoutCount = 4;
 constexpr int64_t kRetentionTimeoutCount = 40;
 constexpr size_t kMaxRelayProbesPerTick = 4;
-// The timer lateness is a moving average over this many ticks. Each counts with at most the failure
-// timeout, so a single pause has little effect.
+// The timer lateness is a moving average over this many ticks. Each counts with at most a multiple
+// of that average, so a few pauses have no effect, and frequent ones raise it exponentially.
 constexpr double kLatenessTickCount = 64;
+constexpr double kMaxLatenessGrowth = 32;
+constexpr Duration kMinLatenessLimit = std::chrono::milliseconds(5);
 
 void EncodeAddress(Address address, wire::Route::Address& encoded) {
   encoded.set_node(address.node);
@@ -84,8 +86,11 @@ class FailureMonitor::MonitorService : public Service {
     const TimePoint now = runtime_.GetTime();
     const Timeouts& timeouts = monitor_.timeouts_;
     const Duration lateness = now - std::exchange(due_time_, now + timeouts.GetTickInterval());
+    const Duration max_lateness =
+        std::min(duration_cast<Duration>(kMaxLatenessGrowth * timer_lateness_) + kMinLatenessLimit,
+                 timeouts.failure_timeout);
     timer_lateness_ +=
-        (std::clamp(lateness, {}, timeouts.failure_timeout) - timer_lateness_) / kLatenessTickCount;
+        (std::clamp(lateness, {}, max_lateness) - timer_lateness_) / kLatenessTickCount;
     monitor_.timer_lateness_ = duration_cast<Duration>(timer_lateness_);
   }
 

@@ -133,6 +133,30 @@ TEST_F(SlowNodeTest, BriefSlowdownDoesNotMoveTheLeader) {
   EXPECT_EQ(scenario.monitor().status().leader, leader);
 }
 
+// As on a host that withholds the processors for a few milliseconds at a time.
+TEST(SlowLeaderTest, ShortPausesMoveALeaderThatHasNoOtherRole) {
+  Scenario scenario({MakeSeparateRoles(3, 3, 3)});
+  const NodeId leader = scenario.monitor().status().leader;
+  for (int period = 0; period < 2500; ++period) {
+    const Duration run_duration = scenario.cluster().random().DrawDuration(1ms, 3ms);
+    scenario.GetMachine(leader).Pause();
+    scenario.world().RunFor(2 * run_duration);
+    scenario.GetMachine(leader).Resume();
+    scenario.world().RunFor(run_duration);
+  }
+  EXPECT_NE(scenario.monitor().status().leader, leader);
+}
+
+TEST_F(SlowNodeTest, OnePauseDoesNotMoveTheLeader) {
+  const NodeId leader = scenario.monitor().status().leader;
+  scenario.GetMachine(leader).Pause();
+  scenario.world().RunFor(200ms);
+  scenario.GetMachine(leader).Resume();
+  scenario.world().RunFor(15000ms);
+  EXPECT_EQ(scenario.monitor().status().leader, leader);
+  EXPECT_THAT(slow_nodes, testing::IsEmpty());
+}
+
 TEST_F(SlowNodeTest, LeadershipDoesNotCycleIfItMakesEveryLeaderSlow) {
   std::vector<NodeId> leaders = {scenario.monitor().status().leader};
   for (int second = 0; second < 20; ++second) {

@@ -16,6 +16,8 @@ struct Limit {
 
 // Timers on a busy machine are often late by a few milliseconds, without a cause that lasts.
 constexpr Limit kTimerLimit = {4, 10ms};
+// Every update waits for the leader about eight times, and its steps are too short to be measured.
+constexpr Limit kLeaderTimerLimit = {3, Duration(500)};
 constexpr Limit kComputationLimit = {1.5, 1ms};
 // A slow node recovers only below this share of the permitted excess.
 constexpr double kRecoveryShare = 0.5;
@@ -65,10 +67,11 @@ std::map<NodeId, SlowNodeTable::Excess> SlowNodeTable::FindExcesses() const {
     for (const auto& [node, sample] : samples) durations.push_back(sample.duration);
     std::ranges::sort(durations);
     const Duration median = durations[(durations.size() - 1) / 2];
-    const Limit limit = step == wire::StepTime::TIMER ? kTimerLimit : kComputationLimit;
-    const Duration max_excess =
-        std::max(duration_cast<Duration>((limit.factor - 1) * median), limit.margin);
     for (const auto& [node, sample] : samples) {
+      const Limit timer_limit = node == context_.node ? kLeaderTimerLimit : kTimerLimit;
+      const Limit limit = step == wire::StepTime::TIMER ? timer_limit : kComputationLimit;
+      const Duration max_excess =
+          std::max(duration_cast<Duration>((limit.factor - 1) * median), limit.margin);
       const double share =
           static_cast<double>((sample.duration - median).count()) / max_excess.count();
       if (share <= excesses[node].share) continue;
