@@ -6,8 +6,9 @@ namespace spantree {
 namespace {
 
 // An attempt's weight is its updates plus the weighted cuts of the previous attempt, which predict
-// its own and determine the splice that the shards lack.
-constexpr uint64_t kMinLargeAttemptWeight = 16'384;
+// its own and determine the splice that the shards lack. Below this weight the cuts are found
+// before a primary could have advanced and polled again (journal/commit-path.md).
+constexpr uint64_t kMinLargeAttemptWeight = 32'768;
 constexpr uint64_t kCutWeight = 6;
 // A larger attempt would cost more if it is replaced than it can save.
 constexpr uint64_t kMaxAssumedUpdateCount = 1000;
