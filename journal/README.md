@@ -55,6 +55,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [shard-full-scan](shard-full-scan.md): One parallel pass in key order, and its price for small epochs
 - [range-index](range-index.md): A search that does not read every link
 - [search-tail](search-tail.md): The slowest epochs at the planner's load: jobs, trims, merges and cache misses
+- [index-targets](index-targets.md): An index that survives ordinary updates
 - [search-holes-and-hedges](search-holes-and-hedges.md): Holes in a group's intervals, searches in secondary replicas, and expensive regions
 - [splice-link-tokens](splice-link-tokens.md): Splices without the tokens of exchanged links
 - [shard-memory](shard-memory.md): Peak bytes per link
@@ -419,6 +420,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-replaced-copy-keeps-sessions](bug-replaced-copy-keeps-sessions.md): A replaced connector kept the sessions of its copy
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reply-reveals-write-before-epoch](bug-reply-reveals-write-before-epoch.md): Replies revealed writes before their epoch, or made all reads wait
+- [bug-repriced-boundary-defeats-index](bug-repriced-boundary-defeats-index.md): One repricing of a boundary made every search there read all links
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
 - [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start
 - [bug-reprices-exceed-shard-memory](bug-reprices-exceed-shard-memory.md): Reprices took a full shard node beyond its memory limit
@@ -426,6 +428,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
 - [bug-request-parsing-exceeds-memory](bug-request-parsing-exceeds-memory.md): Parsing a request took a node beyond its memory limit
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
+- [bug-rerouted-trunks-defeat-index](bug-rerouted-trunks-defeat-index.md): Links between two intervals of one fragment defeated the index
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
@@ -534,6 +537,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-watch-truncated-in-partition](bug-watch-truncated-in-partition.md): A partitioned node told a watch that retained changes were gone
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
 - [bug-what-if-blocks-itself](bug-what-if-blocks-itself.md): A what-if on a full node always got 429
+- [bug-withdrawn-offers-defeat-index](bug-withdrawn-offers-defeat-index.md): Deleting the lightest spare links defeated the index
 - [bug-write-queue-false-memory-full](bug-write-queue-false-memory-full.md): A queued write got `memory_full` on a half-empty cluster
 - [bug-write-queue-separates-refusals](bug-write-queue-separates-refusals.md): A sequence gap got 504 without a fault
 - [bug-write-queue-stalls-for-silent-replica](bug-write-queue-stalls-for-silent-replica.md): Writes stalled repeatedly after a small forest follower died

@@ -94,7 +94,7 @@ void RangeIndex::ChooseShifts(size_t link_count, uint32_t max_position) {
          (2 * link_count << bucket_shift_) < kMinEntriesPerBucket * max_position) {
     ++bucket_shift_;
   }
-  // The matrix takes at most one byte per link.
+  // The lists of the blocks take at most about one byte per link.
   const size_t max_block_count =
       std::clamp(static_cast<size_t>(std::sqrt(link_count) / 3), kMinBlockCount, kMaxBlockCount);
   block_shift_ = bucket_shift_;
