@@ -19,6 +19,9 @@ Two site keys with one hash, which a search for a collision found, merged two si
 An advisory lock orders the insertions; without it, two keys of one transaction still collided. Only tables of the same owner are read, since another role's
 policy could run code. Two sources with ranges of their own share the lock, and look nothing up. `test_connector_link_ids.py` has the tests.
 
+An independent tester (a model) then removed the source with the colliding key. A further source gave the rehashed site key its first id, so one site became two.
+A site key is therefore also hashed again if another source has done so, which takes one scan of that source's index of rehashed keys per batch.
+
 **Cost.** Three more round trips for each batch with new keys, and one index lookup for each such key and other source. The table has the seconds for the first copies of three sources
 with 500,000 UUID links and 50,000 sites each, in alternating runs on an overloaded machine. The noise exceeds the difference.
 

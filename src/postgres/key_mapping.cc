@@ -191,6 +191,9 @@ uint64_t KeyMapping::InsertKeys(std::initializer_list<std::string> parameters, b
         AND ((SELECT min(id) > {2} FROM {0} WHERE id >= {1}) IS NOT FALSE OR NOT EXISTS (
           SELECT FROM {0} other WHERE other.id = batch.id AND other.key <> batch.key OFFSET 0)))",
                        table, id_range_.min, id_range_.max);
+    // Equal site keys need one id, even after the source with the colliding key is removed.
+    if (subject_ == Subject::kSites && !is_rehashed)
+      sql += fmt::format(" AND batch.key NOT IN (SELECT key FROM {} WHERE is_rehashed)", table);
   }
   try {
     const SqlRows insertion = connection_.Execute(sql + " ON CONFLICT DO NOTHING", parameters);

@@ -106,6 +106,19 @@ def test_colliding_site_keys_of_one_transaction_have_the_same_ids_in_both_source
     assert sites[0] == sites[3] != sites[1] == sites[2]
 
 
+def test_rehashed_site_key_keeps_its_id_after_the_colliding_source_is_removed(sync):
+    start_site_sources(sync, SAME_DATABASE)
+    for link_id, (name, key) in enumerate(COLLIDING_SITE_KEYS.items()):
+        sync.execute_sql(f"INSERT INTO {name} VALUES ({link_id}, '{key}', 'hub', 1)")
+        wait_for_links(sync, link_id + 1)
+    sync.connectors.pop(0).kill()
+    sync.execute_sql("DROP SCHEMA spantree_north CASCADE")
+    start_site_sources(sync, {"west": "postgres"})
+    sync.execute_sql(f"INSERT INTO west VALUES (2, '{COLLIDING_SITE_KEYS['south']}', 'Ayr', 1)")
+    links = wait_for_links(sync, 3)
+    assert links["1"]["site_a"] == links["2"]["site_a"]
+
+
 def test_connector_continues_if_another_schema_is_dropped_during_its_lookup(sync):
     start_site_sources(sync, SAME_DATABASE)
     sync.connectors[-1].kill()
