@@ -110,8 +110,10 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
   MergeInForeground();
   tiers_.emplace_back(std::move(splice), Segment());
   const SpliceBacklog backlog = ClassifySpliceBacklog(tiers_);
+  if (first_compaction_ && (backlog != SpliceBacklog::kNormal || !policy_.NeedsIndexes())) {
+    first_compaction_->CancelIndexing();
+  }
   if (backlog == SpliceBacklog::kNormal) return;
-  if (first_compaction_) first_compaction_->CancelIndexing();
   if (!first_compaction_ || backlog == SpliceBacklog::kCritical) {
     RelabelInForeground([&] { RelabelTiers(tiers_); });
   }

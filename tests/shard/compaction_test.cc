@@ -150,6 +150,19 @@ TEST_F(CompactionTest, LateJobOmitsItsIndexesBeforeTheForegroundRelabels) {
   EXPECT_TRUE(IsBaseIndexed());
 }
 
+TEST_F(CompactionTest, JobOmitsItsIndexesOnceTheStoreIsEager) {
+  AddPendingPieces(kLinkCount / 7);
+  const auto job = store.StartCompaction();
+  ASSERT_TRUE(job && !store.IsEager());
+  model.ApplySplice(MakeRandomSplice(random, kTourLength, kLinkCount / 20), store);
+  ASSERT_TRUE(store.IsEager());
+  ASSERT_LT(CountPieces(), kLinkCount / 4);
+  job->run();
+  job->finish();
+  EXPECT_FALSE(IsBaseIndexed());
+  CompareSearches();
+}
+
 TEST_F(CompactionTest, ReindexingReplacesOnlyTheIndexThatHasLostTime) {
   const auto get_index = [&](size_t tier_index) {
     return store.tiers()[tier_index].segment().range_index;
