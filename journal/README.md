@@ -21,6 +21,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
 - [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards
 - [bursts](bursts.md): Classification, the order of a shard's work, and the epoch limit
+- [tree-burst-path](tree-burst-path.md): The epochs of a burst, fresh memory, and jobs beside a search
 - [hedged-searches](hedged-searches.md): One search per slot, and few cells
 - [cell-choice](cell-choice.md): Which replicas lead cells and coordinate
 - [takeover](takeover.md): Detecting a dead coordinator
@@ -476,6 +477,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-link-never-completes](bug-slow-link-never-completes.md): Over a slow link, a command failed at every attempt
 - [bug-slow-link-timeouts](bug-slow-link-timeouts.md): A large message on a slow link was taken for a failed peer
 - [bug-slow-node-blocks-status](bug-slow-node-blocks-status.md): One slow link made the status and the node list fail
+- [bug-slots-return-to-stalled-node](bug-slots-return-to-stalled-node.md): Slots returned to a node that was still stalled
 - [bug-slow-replica-holds-log](bug-slow-replica-holds-log.md): A slow replica held the log, and a slow link never finished a load
 - [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-slow-source-blocks-repair](bug-slow-source-blocks-repair.md): A download stayed with a slow source although a fast one had the file
