@@ -47,6 +47,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [forest-memory](forest-memory.md): Peak bytes per site
 - [forest-tail](forest-tail.md): Small epochs on one thread, and the replay after a restart
 - [large-epoch-stages](large-epoch-stages.md): Serial work and rebuilds in the stages of large epochs, and what remains of the peak memory
+- [forest-serial-steps](forest-serial-steps.md): Parallel cut and cycle rules, threads for small epochs, and a rebuild in three jobs
 - [chunked-forest](chunked-forest.md): Why copy-on-write chunks did not replace the layers
 
 ## Shards

@@ -26,6 +26,7 @@ different cores; the old code ran beside only one. An *epoch* is cuts, path inde
 A second thread already has the whole tail, on idle cores. Epochs without pauses between them, whose threads never sleep, had a p99 of 17 to 21 ms on 8 threads. So the
 tail comes from waking threads. In a slow stage the calling thread had used 1 to 3 ms of CPU time, had taken no page fault, and had waited for the rest.
 A stage of fewer than 4,096 updates now stays on its thread (`StageThreadLimit`), and so does a merge or an index of fewer than 98,000 entries.
+[forest-serial-steps.md](forest-serial-steps.md) later replaced that rule.
 
 Wrong guess: that page faults or the release of an old base caused the slow stages. Installing a result takes 0.1 ms at most.
 
