@@ -18,6 +18,8 @@ constexpr uint64_t kScanNsPerLink = 5;
 constexpr uint64_t kComposeNsPerPiece = 10;
 constexpr uint64_t kMapNsPerStep = 60;
 constexpr uint64_t kSearchNsPerStep = 100;
+// The budget is for all tiers, and a step is usually searched in two parts of the base.
+constexpr uint64_t kSearchedTiersPerStep = 2;
 constexpr uint64_t kMinNsPerFragment = 1500;
 
 // In tour positions.
@@ -160,9 +162,9 @@ class IndexSearch {
     const Tier& tier = tiers_[tier_index];
     const uint64_t min_cost_ns = kSearchNsPerStep * tier_maps_[tier_index]->steps().size();
     return tier.segment().range_index &&
-           (budget_.IsUnlimited() ||
-            (min_cost_ns < kScanNsPerLink * tier.GetStoredCount() &&
-             !budget_.IsExceeded(min_cost_ns + kMinNsPerFragment * fragments_.count)));
+           (budget_.IsUnlimited() || (min_cost_ns < kScanNsPerLink * tier.GetStoredCount() &&
+                                      !budget_.IsExceeded(kSearchedTiersPerStep * min_cost_ns +
+                                                          kMinNsPerFragment * fragments_.count)));
   }
 
   void SearchTiers() {
