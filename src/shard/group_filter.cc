@@ -1,19 +1,15 @@
 #include "shard/group_filter.h"
 
-#include "graph/parallel_algorithms.h"
 #include "shard/simd_vector.h"
 
 namespace spantree {
 namespace {
 
-using simd::kLaneCount;
-using simd::Vector;
-using simd::WideVector;
-
-constexpr size_t kCellsPerStep = 8;
-constexpr size_t kMaxCellCount = 1 << 17;
-constexpr size_t kMinLabelsPerCell = 16;
-constexpr size_t kMinLabelsPerStep = 16;
+// A step's start makes at most one cell useless.
+constexpr size_t kCellsPerStep = 128;
+constexpr size_t kMaxCellCount = 1 << 18;
+constexpr size_t kMinLabelsPerCell = 8;
+constexpr size_t kMinLabelsPerStep = 64;
 constexpr size_t kLabelsPerWord = 64;
 // In labels. The hardware's prefetcher stops at page boundaries, and competes with the table reads.
 constexpr size_t kLabelPrefetchDistance = 512;
@@ -22,111 +18,70 @@ constexpr size_t kLabelPrefetchDistance = 512;
 
 size_t GroupFilter::ChooseCellCount(const StepFunction& fragments, size_t label_count) {
   const size_t step_count = fragments.steps().size();
-  const size_t cell_count =
-      std::min({kCellsPerStep * step_count, label_count / kMinLabelsPerCell, kMaxCellCount});
-  return label_count < kMinLabelsPerStep * step_count || cell_count < 4 ? 0 : cell_count;
+  if (label_count < kMinLabelsPerStep * step_count) return 0;
+  return std::min({kCellsPerStep * step_count, label_count / kMinLabelsPerCell, kMaxCellCount});
 }
 
 GroupFilter::GroupFilter(const StepFunction& fragments, std::span<const uint32_t> roots,
                          size_t max_cell_count) {
-  const auto count_cells = [&] {
-    return (fragments.steps().back().start >> (subcell_shift_ + kSubcellBits)) + size_t{2};
+  const auto steps = fragments.steps();
+  while ((steps.back().start >> cell_shift_) + size_t{2} > max_cell_count) ++cell_shift_;
+  cell_groups_.resize((steps.back().start >> cell_shift_) + 2);
+  std::vector<uint16_t> numbers(roots.size());  // By root.
+  uint16_t last_number = 0;
+  const auto fill_cells = [&](uint32_t root, size_t begin, size_t end) {
+    if (numbers[root] == 0 && last_number < UINT16_MAX) numbers[root] = ++last_number;
+    std::fill(cell_groups_.begin() + begin, cell_groups_.begin() + end, numbers[root]);
   };
-  while (count_cells() > max_cell_count) ++subcell_shift_;
-  cells_.resize(count_cells());
-  IndexRanges(cells_.size() - 1, 4 * kScanGrainSize)
-      .VisitRanges(
-          [&](size_t, size_t begin, size_t end) { FillCells(fragments, roots, begin, end); });
-  cells_.back() = {roots[fragments.steps().back().value], UINT32_MAX};
-}
-
-[[gnu::always_inline]] inline void GroupFilter::AddSubcells(uint32_t root, uint64_t begin,
-                                                            uint64_t end) {
-  const auto add_bits = [root](Cell& cell, uint32_t bits) {
-    if (cell.root == root) bits |= cell.covered_subcells;
-    if (std::popcount(bits) > std::popcount(cell.covered_subcells)) cell = {root, bits};
-  };
-  Cell* const first = &cells_[begin >> kSubcellBits];
-  Cell* const last = &cells_[(end - 1) >> kSubcellBits];
-  const uint32_t first_bits = UINT32_MAX << begin % 32;
-  const uint32_t last_bits = UINT32_MAX >> -end % 32;
-  if (first == last) return add_bits(*first, first_bits & last_bits);
-  add_bits(*first, first_bits);
-  std::fill(first + 1, last, Cell{root, UINT32_MAX});
-  *last = {root, last_bits};
-}
-
-void GroupFilter::FillCells(const StepFunction& fragments, std::span<const uint32_t> roots,
-                            size_t begin, size_t end) {
-  std::fill(&cells_[begin], &cells_[end], Cell{});
-  const int cell_shift = subcell_shift_ + kSubcellBits;
-  const size_t first_step = fragments.FindStep(begin << cell_shift);
-  const size_t last_step = fragments.FindStep((end << cell_shift) - 1);
-  uint32_t root = roots[fragments.steps()[first_step].value];
-  uint64_t first_subcell = begin << kSubcellBits;  // Within the current interval of `root`.
-  for (const auto [start, fragment] :
-       fragments.steps().subspan(first_step + 1, last_step - first_step)) {
-    if (roots[fragment] == root) continue;
-    if (first_subcell < start >> subcell_shift_) {
-      AddSubcells(root, first_subcell, start >> subcell_shift_);
-    }
-    first_subcell = ((start - 1) >> subcell_shift_) + 1;
-    root = roots[fragment];
+  uint32_t root = roots[steps.front().value];
+  size_t first_cell = 0;  // The first that starts within the current interval of `root`.
+  for (const auto [start, fragment] : steps) {
+    const uint32_t next_root = roots[fragment];
+    const size_t end_cell = next_root != root ? start >> cell_shift_ : 0;
+    if (first_cell < end_cell) fill_cells(root, first_cell, end_cell);
+    first_cell = next_root != root ? ((start - 1) >> cell_shift_) + 1 : first_cell;
+    root = next_root;
   }
-  if (first_subcell < end << kSubcellBits) AddSubcells(root, first_subcell, end << kSubcellBits);
+  fill_cells(root, first_cell, cell_groups_.size());
 }
 
 [[gnu::always_inline]] inline uint64_t GroupFilter::SelectWord(const Label* labels) const {
+  using simd::ShortVector;
+  using simd::Vector;
   // The array is read as two positions per element.
   const auto* const positions = reinterpret_cast<const uint32_t*>(labels);
-  const Vector last_cell = Vector{} + static_cast<uint32_t>(cells_.size() - 1);
-  std::array<uint32_t, 2 * kLabelsPerWord> cell_indexes;
-  std::array<uint32_t, 2 * kLabelsPerWord> subcell_bits;
-#pragma GCC unroll 4
-  for (size_t index = 0; index < cell_indexes.size(); index += kLaneCount) {
-    const Vector subcell = simd::LoadVector(positions + index) >> subcell_shift_;
-    const Vector cell = subcell >> kSubcellBits;
-    simd::StoreVector(cell < last_cell ? cell : last_cell, &cell_indexes[index]);
-    simd::StoreVector(simd::GetPowersOfTwo(subcell % 32), &subcell_bits[index]);
+  const Vector last_cell = Vector{} + static_cast<uint32_t>(cell_groups_.size() - 1);
+  std::array<uint32_t, 2 * kLabelsPerWord> cells;
+#pragma GCC unroll 8
+  for (size_t index = 0; index < cells.size(); index += simd::kLaneCount) {
+    const Vector cell = simd::LoadVector(positions + index) >> cell_shift_;
+    simd::StoreVector(cell < last_cell ? cell : last_cell, &cells[index]);
   }
-  // Of the two positions of one label: the root and the covered subcells, twice.
-  const auto load_cells = [&, cells = cells_.data()](size_t label) {
-    return reinterpret_cast<Vector>(
-        WideVector{std::bit_cast<uint64_t>(cells[cell_indexes[2 * label]]),
-                   std::bit_cast<uint64_t>(cells[cell_indexes[2 * label + 1]])});
-  };
-  // By position of two labels: the root, or a value that no root has if the subcell is not covered.
-  const auto find_roots = [&](size_t label) {
-    const Vector first = load_cells(label);
-    const Vector second = load_cells(label + 1);
-    const Vector covered = __builtin_shufflevector(first, second, 1, 3, 5, 7);
-    const Vector is_unknown = (covered & simd::LoadVector(&subcell_bits[2 * label])) == 0;
-    return __builtin_shufflevector(first, second, 0, 2, 4, 6) | is_unknown;
+  const auto load_groups = [table = cell_groups_.data()](const uint32_t* cell) {
+    return ShortVector{table[cell[0]], table[cell[2]],  table[cell[4]],  table[cell[6]],
+                       table[cell[8]], table[cell[10]], table[cell[12]], table[cell[14]]};
   };
   uint64_t bits = 0;
-#pragma GCC unroll 2
-  for (size_t label = 0; label < kLabelsPerWord; label += kLaneCount) {
-    if (label % 8 == 0) __builtin_prefetch(labels + label + kLabelPrefetchDistance, 0, 2);
-    const Vector low = find_roots(label);
-    const Vector high = find_roots(label + 2);
-    const Vector roots_a = __builtin_shufflevector(low, high, 0, 2, 4, 6);
-    const Vector roots_b = __builtin_shufflevector(low, high, 1, 3, 5, 7);
-    // Only an unknown root has its highest bit set.
-    const Vector are_different = roots_a != roots_b;
-    bits = bits >> kLaneCount | simd::GetSignBits(are_different | roots_a) << (64 - kLaneCount);
+  for (size_t index = 0; index < kLabelsPerWord; index += simd::kShortLaneCount) {
+    __builtin_prefetch(labels + index + kLabelPrefetchDistance, 0, 2);
+    const ShortVector groups_a = load_groups(&cells[2 * index]);
+    const ShortVector groups_b = load_groups(&cells[2 * index + 1]);
+    const ShortVector is_selected = (groups_a != groups_b) | (groups_a == 0);
+    bits |= simd::GetSignBits(is_selected) << index;
   }
   return bits;
 }
 
-[[gnu::flatten]] size_t GroupFilter::SelectLabels(const Label* labels, size_t begin, size_t end,
+[[gnu::flatten]] size_t GroupFilter::SelectLabels(std::span<const Label> labels,
                                                   uint32_t* indexes) const {
+  const size_t word_end = labels.size() - labels.size() % kLabelsPerWord;
   size_t count = 0;
-  for (; begin + kLabelsPerWord <= end; begin += kLabelsPerWord) {
-    for (uint64_t bits = SelectWord(labels + begin); bits != 0; bits &= bits - 1) {
-      indexes[count++] = begin + std::countr_zero(bits);
+  for (size_t first = 0; first < word_end; first += kLabelsPerWord) {
+    for (uint64_t bits = SelectWord(&labels[first]); bits != 0; bits &= bits - 1) {
+      indexes[count++] = first + std::countr_zero(bits);
     }
   }
-  while (begin < end) indexes[count++] = begin++;
+  for (size_t index = word_end; index < labels.size(); ++index) indexes[count++] = index;
   return count;
 }
 

@@ -32,19 +32,20 @@ void VisitCrossingLabels(const LabelMapper& mapper, std::span<const Label> label
                          Label* translated, const uint32_t* parents, Visit visit) {
   std::array<FragmentPair, kBatchSize> pairs;
   mapper.MapBatch(labels, translated, pairs.data());
-  // A bitmap needs neither a branch nor a store address that depends on the data.
-  for (size_t first = 0; first < labels.size(); first += 64) {
-    uint64_t bits = 0;
-#pragma GCC unroll 4
-    for (size_t index = std::min(first + 64, labels.size()); index > first; --index) {
-      const auto [fragment_a, fragment_b] = pairs[index - 1];
-      bits = 2 * bits + (parents[fragment_a] != parents[fragment_b]);
-    }
-    for (; bits != 0; bits &= bits - 1) {
-      const size_t index = first + std::countr_zero(bits);
-      visit(index, pairs[index]);
-    }
+  // Two passes without an unpredictable branch. The first spares the links within one fragment the
+  // cache misses of `parents`.
+  std::array<uint16_t, kBatchSize> indexes;
+  size_t count = 0;
+  for (size_t index = 0; index < labels.size(); ++index) {
+    indexes[count] = index;
+    count += pairs[index].fragment_a != pairs[index].fragment_b;
   }
+  size_t crossing_count = 0;
+  for (const uint16_t index : std::span(indexes).first(count)) {
+    indexes[crossing_count] = index;
+    crossing_count += parents[pairs[index].fragment_a] != parents[pairs[index].fragment_b];
+  }
+  for (const uint16_t index : std::span(indexes).first(crossing_count)) visit(index, pairs[index]);
 }
 
 // The segments that can share a GroupFilter.
@@ -72,10 +73,12 @@ std::vector<FilterInput> ChooseFilterInputs(std::span<const ScannedLinks> segmen
   return inputs;
 }
 
+using SegmentFilters = std::vector<std::shared_ptr<const GroupFilter>>;  // Each may be null.
+
 // The groups after the links of some first tasks, for the threads that run later tasks.
 struct DecidedGroups {
   FragmentGroups groups;
-  std::vector<std::shared_ptr<const GroupFilter>> filters;  // By segment. Each may be null.
+  SegmentFilters filters;
 };
 
 // Each task reads one key range of all segments, and threads take the tasks in increasing order. A
@@ -105,7 +108,7 @@ class KruskalScan {
   }
 
   CutSearchResult FindCertificate() && {
-    PublishGroups(groups_);
+    PublishGroups();
     RunInParallel(thread_count_, [&](size_t) { RunTasks(); });
     SelectCandidates();
     return std::move(result_);
@@ -119,25 +122,23 @@ class KruskalScan {
   };
 
   void RunTasks() {
-    std::shared_ptr<const DecidedGroups> decided;
     FragmentGroups groups(0);
+    SegmentFilters filters;
+    size_t loaded_set_count = 0;
     while (writes_labels_ || !is_connected_) {
       const size_t task_index = next_task_index_++;
       if (task_index >= tasks_.size()) return;
-      if (auto latest = GetDecidedGroups(); latest != decided) {
-        decided = std::move(latest);
+      if (const auto decided = GetDecidedGroups();
+          decided->groups.set_count() != loaded_set_count) {
         groups = decided->groups;
+        filters = decided->filters;
+        loaded_set_count = groups.set_count();
       }
-      FindCandidates(task_index, *decided, groups);
-      std::unique_lock lock(selection_mutex_, std::try_to_lock);
-      if (!lock) continue;
-      SelectCandidates();
-      if (!ShouldPublishGroups()) continue;
-      is_publishing_ = true;
-      groups = groups_;
-      lock.unlock();
-      PublishGroups(groups);
-      is_publishing_ = false;
+      FindCandidates(task_index, filters, groups);
+      if (const std::unique_lock lock(selection_mutex_, std::try_to_lock); lock) {
+        SelectCandidates();
+        if (ShouldPublishGroups()) PublishGroups();
+      }
     }
   }
 
@@ -146,39 +147,39 @@ class KruskalScan {
     return decided_;
   }
 
-  // Ski rental: once the mapping has cost about twice as much as building new filters and loading
-  // them into the cache of each thread.
+  // Ski rental: once outdated groups have cost about as much as loading new ones into the cache of
+  // each thread, in redundant candidates or in mapped labels.
   bool ShouldPublishGroups() const {
+    constexpr size_t kLabelsPerCandidate = 16;
+    constexpr size_t kLabelsPerFragment = 4;
     constexpr size_t kLabelsPerStep = 2;
-    constexpr size_t kCellsPerLabel = 2;
-    if (filter_inputs_.empty() || is_connected_ || is_publishing_ ||
-        groups_.set_count() == published_set_count_) {
-      return false;
-    }
-    size_t label_count = 0;
+    constexpr size_t kCellsPerLabel = 8;
+    if (is_connected_ || groups_.set_count() == published_set_count_) return false;
+    size_t label_count = kLabelsPerFragment * groups_.fragment_count();
     for (const FilterInput& input : filter_inputs_) {
       label_count += kLabelsPerStep * input.fragments->steps().size() +
                      input.GetCellCount() * thread_count_ / kCellsPerLabel;
     }
-    return mapped_count_ > label_count;
+    return mapped_count_ + kLabelsPerCandidate * redundant_count_ > label_count;
   }
 
-  void PublishGroups(const FragmentGroups& groups) {
-    auto decided = std::make_shared<DecidedGroups>(DecidedGroups{groups});
-    const std::span<const uint32_t> roots = decided->groups.FindAllRoots();
+  void PublishGroups() {
+    const std::span<const uint32_t> roots = groups_.FindAllRoots();
+    auto decided = std::make_shared<DecidedGroups>(DecidedGroups{groups_});
     decided->filters.resize(input_.segments.size());
     for (const FilterInput& input : filter_inputs_) {
       const auto filter =
           std::make_shared<const GroupFilter>(*input.fragments, roots, input.GetCellCount());
       for (const size_t index : input.segment_indexes) decided->filters[index] = filter;
     }
-    published_set_count_ = groups.set_count();
+    published_set_count_ = groups_.set_count();
     mapped_count_ = 0;
+    redundant_count_ = 0;
     const std::lock_guard lock(decided_mutex_);
     decided_ = std::move(decided);
   }
 
-  void FindCandidates(size_t task_index, const DecidedGroups& decided, FragmentGroups& groups) {
+  void FindCandidates(size_t task_index, const SegmentFilters& filters, FragmentGroups& groups) {
     std::vector<Candidate> candidates;
     std::vector<size_t> offsets = {0};
     for (const auto links : input_.extra_links) {
@@ -200,8 +201,8 @@ class KruskalScan {
     std::ranges::sort(segment_ranges, {},
                       [](SegmentRange range) { return range.end - range.begin; });
     for (const SegmentRange& range : segment_ranges) {
-      ScanSegment(range, decided.filters[range.segment_index].get(),
-                  &range == &segment_ranges.back(), groups, candidates);
+      ScanSegment(range, filters[range.segment_index].get(), &range == &segment_ranges.back(),
+                  groups, candidates);
       offsets.push_back(candidates.size());
     }
     MergeSortedParts(candidates, std::move(offsets));
@@ -235,32 +236,25 @@ class KruskalScan {
     std::array<uint32_t, kBatchSize> indexes;
     const bool has_filter = filter != nullptr;
     size_t mapped_count = 0;
-    size_t begin = range.begin;
-    while (filter != nullptr && begin < range.end) {
-      // A batch must be long for the cache misses of its mapping to overlap.
-      constexpr size_t kChunkSize = kBatchSize / 4;
-      const size_t batch_begin = begin;
-      size_t count = 0;
-      while (begin < range.end && count + kChunkSize <= kBatchSize) {
-        const size_t end = std::min(begin + kChunkSize, range.end);
-        count +=
-            filter->SelectLabels(segment.labels, std::exchange(begin, end), end, &indexes[count]);
+    for (size_t begin = range.begin; begin < range.end; begin += kBatchSize) {
+      const std::span batch(segment.labels + begin, std::min(kBatchSize, range.end - begin));
+      if (filter == nullptr) {
+        Label* const output = segment.translated_labels;
+        VisitCrossingLabels(
+            *segment.mapper, batch, output != nullptr ? output + begin : labels.data(),
+            groups.parents(),
+            [&](size_t index, FragmentPair pair) { offer_link(begin + index, pair); });
+        mapped_count += batch.size();
+        continue;
       }
-      for (size_t index = 0; index < count; ++index) labels[index] = segment.labels[indexes[index]];
+      const size_t count = filter->SelectLabels(batch, indexes.data());
+      for (size_t index = 0; index < count; ++index) labels[index] = batch[indexes[index]];
       VisitCrossingLabels(
           *segment.mapper, {labels.data(), count}, labels.data(), groups.parents(),
-          [&](size_t index, FragmentPair pair) { offer_link(indexes[index], pair); });
+          [&](size_t index, FragmentPair pair) { offer_link(begin + indexes[index], pair); });
       mapped_count += count;
       // The filter then costs more than it saves. The next task tries it again.
-      if (3 * count > 2 * (begin - batch_begin)) filter = nullptr;
-    }
-    mapped_count += range.end - begin;
-    for (; begin < range.end; begin += kBatchSize) {
-      Label* const output = segment.translated_labels;
-      VisitCrossingLabels(
-          *segment.mapper, {segment.labels + begin, std::min(kBatchSize, range.end - begin)},
-          output != nullptr ? output + begin : labels.data(), groups.parents(),
-          [&](size_t index, FragmentPair pair) { offer_link(begin + index, pair); });
+      if (2 * count > batch.size()) filter = nullptr;
     }
     if (has_filter) mapped_count_ += mapped_count;
   }
@@ -270,8 +264,10 @@ class KruskalScan {
            !is_connected_;
          ++decided_task_count_) {
       Task& task = tasks_[decided_task_count_];
+      redundant_count_ += task.candidates.size();
       for (const auto [link, pair] : std::exchange(task.candidates, {})) {
         if (!groups_.UniteSets(pair.fragment_a, pair.fragment_b)) continue;
+        --redundant_count_;
         if (!omitted_keys_.ContainsKey(GetKey(*link))) {
           result_.certificate.push_back({*link, pair.fragment_a, pair.fragment_b});
         }
@@ -290,8 +286,6 @@ class KruskalScan {
   std::atomic<size_t> next_task_index_ = 0;
   // Since the last publication, of the labels that a filter could have discarded.
   std::atomic<size_t> mapped_count_ = 0;
-  std::atomic<bool> is_publishing_ = false;
-  size_t published_set_count_ = 0;  // Written only while `is_publishing_`, or before the tasks.
   std::mutex decided_mutex_;
   std::shared_ptr<const DecidedGroups> decided_;  // Guarded by `decided_mutex_`.
 
@@ -300,6 +294,8 @@ class KruskalScan {
   size_t decided_task_count_ = 0;
   FragmentGroups& groups_;
   std::atomic<bool> is_connected_;
+  size_t published_set_count_ = 0;
+  size_t redundant_count_ = 0;  // Of the candidates since the last publication.
   DearerKeys omitted_keys_;
   CutSearchResult result_;
 };

@@ -11,7 +11,6 @@ using simd::kLaneCount;
 using simd::LoadVector;
 using simd::StoreVector;
 using simd::Vector;
-using simd::WideVector;
 
 // A table that fits in the L2 cache has a bucket per step. A larger one trades misses for size.
 constexpr size_t kMaxCachedBucketCount = 4096;
@@ -20,6 +19,8 @@ constexpr size_t kMinStepsPerBucket = 4;
 constexpr uint32_t kOmittedStepDivisor = 64;
 // In positions. It covers the latency of main memory.
 constexpr size_t kBucketPrefetchDistance = 192;
+
+using WideVector = uint64_t __attribute__((vector_size(16)));
 
 }  // namespace
 

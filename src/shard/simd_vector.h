@@ -1,4 +1,4 @@
-// Four 32-bit or two 64-bit integers in one register.
+// Four 32-bit or eight 16-bit integers in one register.
 #pragma once
 
 #include <cstddef>
@@ -13,7 +13,8 @@ namespace spantree::simd {
 
 using Vector = uint32_t __attribute__((vector_size(16)));
 inline constexpr size_t kLaneCount = 4;
-using WideVector = uint64_t __attribute__((vector_size(16)));
+using ShortVector = uint16_t __attribute__((vector_size(16)));
+inline constexpr size_t kShortLaneCount = 8;
 
 inline Vector LoadVector(const uint32_t* values) {
   Vector vector;
@@ -35,15 +36,14 @@ inline uint64_t GetSignBits(Vector vector) {
 #endif
 }
 
-// Each lane of `exponents` is below 32. SSE has no shift by a count per lane, so this converts the
-// float -2^exponent, which fits in an int32_t.
-inline Vector GetPowersOfTwo(Vector exponents) {
-  using FloatVector = float __attribute__((vector_size(16)));
-  using SignedVector = int32_t __attribute__((vector_size(16)));
-  constexpr int kMantissaBits = 23;
-  constexpr uint32_t kMinusOne = 0xBF80'0000;
-  const auto floats = reinterpret_cast<FloatVector>((exponents << kMantissaBits) + kMinusOne);
-  return -reinterpret_cast<Vector>(__builtin_convertvector(floats, SignedVector));
+inline uint64_t GetSignBits(ShortVector vector) {
+#ifdef __SSE2__
+  return _mm_movemask_epi8(_mm_packs_epi16(reinterpret_cast<__m128i>(vector), __m128i{}));
+#else
+  uint64_t bits = 0;
+  for (size_t lane = 0; lane < kShortLaneCount; ++lane) bits |= (vector[lane] >> 15U) << lane;
+  return bits;
+#endif
 }
 
 }  // namespace spantree::simd

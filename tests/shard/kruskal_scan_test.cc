@@ -27,7 +27,7 @@ size_t CheckFilter(const StepFunction& fragments, std::span<const uint32_t> root
                    std::span<const Label> labels) {
   std::vector<uint32_t> indexes(labels.size());
   const GroupFilter filter(fragments, roots, GroupFilter::ChooseCellCount(fragments, UINT32_MAX));
-  indexes.resize(filter.SelectLabels(labels.data(), 0, labels.size(), indexes.data()));
+  indexes.resize(filter.SelectLabels(labels, indexes.data()));
   EXPECT_EQ(std::ranges::adjacent_find(indexes, std::greater_equal()), indexes.end());
   for (uint32_t index = 0; index < labels.size() && !testing::Test::HasFailure(); ++index) {
     const auto [position_a, position_b] = labels[index];
@@ -41,9 +41,7 @@ size_t CheckFilter(const StepFunction& fragments, std::span<const uint32_t> root
 
 TEST(GroupFilterTest, SelectsEveryCrossingLabel) {
   std::mt19937_64 random(1);
-  SetMaxGrainSizeForTesting(3);
   for (int trial = 0; trial < 300; ++trial) {
-    SetComputeThreadCount(1 + trial % 3);
     const uint32_t fragment_count = 1 + random() % 20;
     const StepFunction fragments =
         DrawFragments(random, UINT32_MAX >> random() % 28, 1 + random() % 100, fragment_count);
@@ -57,8 +55,6 @@ TEST(GroupFilterTest, SelectsEveryCrossingLabel) {
     for (Label& label : labels) label = {draw_position(), draw_position()};
     CheckFilter(fragments, roots, labels);
   }
-  SetComputeThreadCount(1);
-  SetMaxGrainSizeForTesting(SIZE_MAX);
 }
 
 TEST(GroupFilterTest, DiscardsMostLabelsWithinGroups) {
@@ -72,23 +68,23 @@ TEST(GroupFilterTest, DiscardsMostLabelsWithinGroups) {
     const uint32_t position = random() % kTourLength;
     label = {TourPosition(position), TourPosition(position + 100)};
   }
-  EXPECT_LT(CheckFilter(fragments, roots, labels), labels.size() / 10);
+  EXPECT_LT(CheckFilter(fragments, roots, labels), labels.size() / 20);
 }
 
-// There are several small fragments in each cell.
-TEST(GroupFilterTest, DiscardsMostLabelsOfALargeGroupWithManyHoles) {
-  constexpr uint32_t kTourLength = 100'000'000;
-  constexpr uint32_t kHoleDistance = 400;
+TEST(GroupFilterTest, DistinguishesMoreGroupsThanACellCanNumber) {
+  constexpr uint32_t kGroupCount = 70'000;
+  constexpr uint32_t kLength = 64;
   std::vector<StepFunction::Step> steps;
-  for (uint32_t start = 0; start < kTourLength; start += kHoleDistance) {
-    steps.insert(steps.end(), {{start, 0}, {start + kHoleDistance - 3, 1}});
+  std::vector<uint32_t> roots;
+  std::vector<Label> labels;
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    steps.push_back({group * kLength, group});
+    roots.push_back(group);
+    for (const uint32_t distance : {1, UINT16_MAX, UINT16_MAX + 1}) {
+      labels.push_back({TourPosition(group * kLength), TourPosition((group + distance) * kLength)});
+    }
   }
-  std::mt19937_64 random(3);
-  std::vector<Label> labels(20'000);
-  for (Label& label : labels) {
-    label = {TourPosition(random() % kTourLength), TourPosition(random() % kTourLength)};
-  }
-  EXPECT_LT(CheckFilter(StepFunction(steps), std::array{0U, 1U}, labels), labels.size() / 4);
+  CheckFilter(StepFunction(steps), roots, labels);
 }
 
 class KruskalScanTest : public testing::TestWithParam<size_t> {
