@@ -18,8 +18,8 @@ constexpr uint64_t kScanNsPerLink = 5;
 constexpr uint64_t kComposeNsPerPiece = 10;
 constexpr uint64_t kMapNsPerStep = 60;
 constexpr uint64_t kSearchNsPerStep = 100;
-// The budget is for all tiers, and a step is usually searched in two parts of the base.
-constexpr uint64_t kSearchedTiersPerStep = 2;
+// Of the tiers in the same coordinates. The heavier ones are seldom searched.
+constexpr uint64_t kMaxSearchedTiersPerStep = 2;
 constexpr uint64_t kMinNsPerFragment = 1500;
 
 // In tour positions.
@@ -161,9 +161,11 @@ class IndexSearch {
   bool ShouldSearchIndex(size_t tier_index) const {
     const Tier& tier = tiers_[tier_index];
     const uint64_t min_cost_ns = kSearchNsPerStep * tier_maps_[tier_index]->steps().size();
+    const uint64_t searched_tier_count = std::min<uint64_t>(
+        std::ranges::count(tier_maps_, tier_maps_[tier_index]), kMaxSearchedTiersPerStep);
     return tier.segment().range_index &&
            (budget_.IsUnlimited() || (min_cost_ns < kScanNsPerLink * tier.GetStoredCount() &&
-                                      !budget_.IsExceeded(kSearchedTiersPerStep * min_cost_ns +
+                                      !budget_.IsExceeded(searched_tier_count * min_cost_ns +
                                                           kMinNsPerFragment * fragments_.count)));
   }
 
