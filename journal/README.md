@@ -65,6 +65,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 ## Log
 
 - [own-raft](own-raft.md): Why Raft is written here
+- [commit-path](commit-path.md): The hops of a write and of a commit, a slow leader, and freeing disk blocks
 - [log-dissemination](log-dissemination.md): Taking payloads off the leader, and the log's roofline
 - [release-comparison](release-comparison.md): Timings against the releases 0.1.0 and 5f70cec, and their regressions
 - [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
@@ -452,6 +453,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-rollback-after-interrupted-copy](bug-rollback-after-interrupted-copy.md): Release 0.2.0 misread the remains of an interrupted copy
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
+- [bug-scrub-misses-last-marker](bug-scrub-misses-last-marker.md): The scrub missed the last sync marker of a closed segment
 - [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one
 - [bug-second-word-fills-empty-cell](bug-second-word-fills-empty-cell.md): The second word of a name was taken for an empty cell
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node

@@ -11,4 +11,4 @@ diverged log is renamed, so a late removal could delete a new segment.
 
 **Test.** `SegmentStoreTest.RemovalOfManySegmentsKeepsFewFilesOpen`.
 
-**Cost.** Appends wait while the blocks of the further segments are freed, beyond 2 GiB per truncation by default. Not measured.
+**Cost.** Appends wait while the blocks of the further segments are freed, beyond 2 GiB per truncation by default. That was 0.2 s per GB, and [has been removed](commit-path.md#freeing-disk-blocks).
