@@ -57,6 +57,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [shard-full-scan](shard-full-scan.md): One parallel pass in key order, and its price for small epochs
 - [range-index](range-index.md): A search that does not read every link
 - [search-tail](search-tail.md): The slowest epochs at the planner's load: jobs, trims, merges and cache misses
+- [bounded-search](bounded-search.md): A parallel index search, a filtered scan, their budget, and slow wake-ups
 - [index-targets](index-targets.md): An index that survives ordinary updates
 - [search-holes-and-hedges](search-holes-and-hedges.md): Holes in a group's intervals, searches in secondary replicas, and expensive regions
 - [splice-link-tokens](splice-link-tokens.md): Splices without the tokens of exchanged links
