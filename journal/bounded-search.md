@@ -23,7 +23,7 @@ and different rows are not comparable. Those marked † ran side by side with pi
 
 | Change | Trace | Wall before | Wall after |
 |---|---|---|---|
-| The index search recruits threads once its cost so far predicts enough work, instead of by the number of ranges | towns with 2M links | 9.1 | 6.6 |
+| The index search recruits threads once its cost so far predicts enough work, instead of by the number of ranges | Writes that cut 250 rerouted trunks, one node on 4 threads, three rounds | 37, 27, 35 | 27, 22, 25 |
 | It starts on all threads if the number of items alone predicts that | central, pinned | 11.8 | 8.8 |
 | A scan filters the labels (a forced scan, with the mapping) † | regions | 42.4 | 17.5 |
 | The filter, the lower budget, the backoff, and eight times smaller tasks in the mapping, together | towns | 10.5 | 5.9 |
