@@ -28,12 +28,13 @@ class SlowNodeTest : public testing::Test {
     });
   }
 
-  void SetSlowdown(NodeId node, int factor) {
+  void SetSlowdown(NodeId node, double factor) {
     for (const auto& [computation, cost] : {std::pair(Computation::kCutSearch, 800us),
                                             {Computation::kTreeChange, 250us},
                                             {Computation::kCut, 50us},
                                             {Computation::kPlan, 100us}}) {
-      scenario.GetMachine(node).SetComputationCost(computation, factor * cost);
+      scenario.GetMachine(node).SetComputationCost(computation,
+                                                   duration_cast<Duration>(factor * cost));
     }
   }
 
@@ -74,6 +75,12 @@ class SlowNodeTest : public testing::Test {
 };
 
 TEST_F(SlowNodeTest, Shard) { ExpectLagWithinAQuarter(kGateway - 1); }
+
+TEST_F(SlowNodeTest, PrimaryStaysIfItIsFasterThanTwoSearchesOfASubstitute) {
+  SetSlowdown(kGateway - 1, 1.75);
+  RunLoad(kDetectionTime);
+  EXPECT_EQ(slow_node_history.size(), 1);
+}
 
 TEST_F(SlowNodeTest, Cell) { ExpectLagWithinAQuarter(kNodeCount - 1); }
 

@@ -19,6 +19,8 @@ constexpr Limit kTimerLimit = {4, 10ms};
 // Every update waits for the leader about eight times, and its steps are too short to be measured.
 constexpr Limit kLeaderTimerLimit = {3, Duration(500)};
 constexpr Limit kComputationLimit = {1.5, 1ms};
+// A substitute primary has two slots, which take twice as long if one search uses all its cores.
+constexpr Limit kSlotLimit = {2, 1ms};
 // A slow node recovers only below this share of the permitted excess.
 constexpr double kRecoveryShare = 0.5;
 // From this excess duration on, a node is slow.
@@ -33,6 +35,11 @@ constexpr double kMaxLeaderExcessWeight = 3;
 // long.
 constexpr Duration kMinSuccessorTerm = 60'000ms;
 constexpr int kMaxSampleAgeIntervals = 4;
+
+Limit GetLimit(wire::StepTime::Step step, bool is_leader) {
+  if (step == wire::StepTime::TIMER) return is_leader ? kLeaderTimerLimit : kTimerLimit;
+  return step == wire::StepTime::APPLY || is_leader ? kComputationLimit : kSlotLimit;
+}
 
 }  // namespace
 
@@ -68,8 +75,7 @@ std::map<NodeId, SlowNodeTable::Excess> SlowNodeTable::FindExcesses() const {
     std::ranges::sort(durations);
     const Duration median = durations[(durations.size() - 1) / 2];
     for (const auto& [node, sample] : samples) {
-      const Limit timer_limit = node == context_.node ? kLeaderTimerLimit : kTimerLimit;
-      const Limit limit = step == wire::StepTime::TIMER ? timer_limit : kComputationLimit;
+      const Limit limit = GetLimit(step, /*is_leader=*/node == context_.node);
       const Duration max_excess =
           std::max(duration_cast<Duration>((limit.factor - 1) * median), limit.margin);
       const double share =
