@@ -24,6 +24,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [tree-burst-path](tree-burst-path.md): The epochs of a burst, fresh memory, and jobs beside a search
 - [hedged-searches](hedged-searches.md): One search per slot, and few cells
 - [cell-choice](cell-choice.md): Which replicas lead cells and coordinate
+- [slow-nodes](slow-nodes.md): Routing around a node that is measured to be slow
 - [takeover](takeover.md): Detecting a dead coordinator
 - [write-failover](write-failover.md): The lag after a node's silent death
 - [idle-latency](idle-latency.md): One update in an idle cluster

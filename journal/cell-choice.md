@@ -69,3 +69,5 @@ instead of 207. The cluster map changed three times in those 12 minutes without 
 The sort was then removed; it is in commit 2e6505c. It had ranked that slow cell among the fastest, and it had no measured gain of its own.
 Jobs start in the order of the node ids. One moves when its node is lost or three times as slow as the median, to the read replica with the lowest apply
 time per tree change. The cost is that a cell which is up to three times as slow keeps its job.
+
+[slow-nodes](slow-nodes.md) has since replaced that rule for slow nodes.

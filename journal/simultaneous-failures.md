@@ -41,6 +41,8 @@ Real processes on one machine with 32 cores, at load averages of 12 to 35, with 
 
 ## Starved nodes
 
+[slow-nodes](slow-nodes.md) has since replaced this mechanism.
+
 A leader or coordinator that ran for 5 ms of every 100 ms kept its role, and raised the median write from 15 ms to between 88 and 290 ms. It answers every probe, and its time
 within one delta looks normal. The monitor's ticks already measure what matters, the wait for a CPU, so every message carries their mean lateness; it takes no byte below 1 ms.
 

@@ -411,3 +411,10 @@ Of 122 standalone scripts, 102 passed against b07a6beb and none showed its bug. 
 | `nginx_name_lookup`, `backup_before_upgrade_drops_lost_versions` | They need nginx, or the program of 0.1.0 | Both pass with those |
 | `crash_after_forced_recovery`, `force_keeps_no_diverged_log`, `kill_during_diverged_rename`, `force_overrides_live_majority` | The force flag is gone | Ported as four tests of `test_generations.py` |
 | `force_reuses_versions`, `import_calls_lost_rows_stored` | The same | Ported in `test_forced_recovery.py` |
+
+## Slow nodes
+
+| Change | Reason |
+|---|---|
+| `ApplySpeedTest` and `JobLeavesOnlyANodeThatIsThreeTimesAsSlowAsTheMedian` are deleted, and a lost job goes to a read replica that is not slow instead of the fastest | [Their mechanism is gone](slow-nodes.md). `SlowNodeTest` and two cases of `JobOrderTest` cover its replacement. |
+| `HedgesLaterWhileHedgesOvertakeNoPrimary` expects exactly 10 and 5 hedges instead of 8 and 3 | The delay now shrinks in epochs without a hedge. |
