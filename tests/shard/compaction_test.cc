@@ -191,7 +191,7 @@ TEST_F(CompactionTest, ReindexingIsDiscardedAfterAForegroundRelabelling) {
   for (int epoch = 0; epoch < 100 && IsBaseIndexed(); ++epoch) AddPendingPieces(kLinkCount / 20);
   ASSERT_FALSE(IsBaseIndexed());
   job->finish();
-  EXPECT_FALSE(IsBaseIndexed());
+  ASSERT_FALSE(IsBaseIndexed());
   CompareSearches();
 }
 
