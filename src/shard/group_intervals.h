@@ -23,7 +23,7 @@ struct RoundGroups {
 // The positions [first, last], which are searched for the links of `group`.
 struct GroupRange {
   enum class Kind : uint8_t {
-    kInside,    // Each position belongs to the group, or to an isolated one.
+    kInside,    // Each position belongs to the group.
     kHasHoles,  // Some belong to other groups.
     kOutside,   // None belongs to the group.
   };
@@ -59,7 +59,7 @@ class GroupIntervals {
                                              size_t end) const;
 
   const StepFunction& fragments_;
-  // Position -> root. An interval of an isolated group counts as part of the previous one.
+  // Position -> root.
   std::span<const StepFunction::Step> intervals_ = fragments_.steps();
   UninitializedVector<StepFunction::Step> interval_storage_;
   UninitializedVector<GroupRange> searched_ranges_;

@@ -59,7 +59,6 @@ class IndexSearch {
     });
     if (has_scanned_prefix_) RestoreFragments();
     result_.examined_count += budget_.examined_count();
-    result_.overhead_ns += budget_.overhead_ns();
     return std::move(result_);
   }
 

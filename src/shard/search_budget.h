@@ -15,8 +15,6 @@ class SearchBudget {
 
   void AddCost(uint64_t cost_ns) { cost_ns_ += cost_ns; }
   void AddExaminedLinks(uint64_t link_count) { examined_count_ += link_count; }
-  // Marks a part of the cost as caused by dead entries of a range index.
-  void AddOverhead(uint64_t cost_ns) { overhead_ns_ += cost_ns; }
 
   bool IsUnlimited() const { return limit_ns_ == kUnlimitedNs; }
   // Whether the limit is exceeded once `pending_cost_ns` is added.
@@ -24,13 +22,11 @@ class SearchBudget {
     return cost_ns_.load(std::memory_order_relaxed) + pending_cost_ns > limit_ns_;
   }
   uint64_t examined_count() const { return examined_count_; }
-  uint64_t overhead_ns() const { return overhead_ns_; }
 
  private:
   uint64_t limit_ns_;
   std::atomic<uint64_t> cost_ns_ = 0;
   std::atomic<uint64_t> examined_count_ = 0;
-  std::atomic<uint64_t> overhead_ns_ = 0;
 };
 
 }  // namespace spantree
