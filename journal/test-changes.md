@@ -418,3 +418,25 @@ Of 122 standalone scripts, 102 passed against b07a6beb and none showed its bug. 
 |---|---|
 | `ApplySpeedTest` and `JobLeavesOnlyANodeThatIsThreeTimesAsSlowAsTheMedian` are deleted, and a lost job goes to a read replica that is not slow instead of the fastest | [Their mechanism is gone](slow-nodes.md). `SlowNodeTest` and two cases of `JobOrderTest` cover its replacement. |
 | `HedgesLaterWhileHedgesOvertakeNoPrimary` expects exactly 10 and 5 hedges instead of 8 and 3 | The delay now shrinks in epochs without a hedge. |
+
+## Review of the changes from db578f26 to 54914e6f
+
+A model that wrote none of the code or tests read every change to an existing test. No fault test has a new limit, timing or seed.
+`StarvedNodeTest`, the starvation case of `LivenessTest` and `KeyPrefixTest` are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `EpochLimitTest` lost its assertion on the limit before the first epoch | **Restored** with the new value: a large graph now starts at 800,000 updates instead of 200,000. |
+| One command of `test_last_row_of_a_pipe_needs_a_line_end` lost `--no-bulk` | **Restored** |
+| The changes under [Slow nodes](#slow-nodes) | The counts are still exact, and the deleted tests have no subject. |
+| `MergePlanTest` expects savings of 0 and 4,000 links instead of 5,000 | Exact values of the new estimate, on both sides of its break-even point |
+| Four test files and the simulator set the minimum saving of a merge to 0 instead of 1 | As strict: with 1, sets of up to four slots would no longer merge. |
+| `test_full_shard_nodes_take_a_default_batch` may pass with 12 slots | It hides no violation, but a fix of that known issue no longer fails the test. The case with 3 slots is unchanged. |
+| Tests of small pipes pass `--prefetch-rows` | The same requests and assertions as before |
+| `ForestSearchTest` schedules its jobs with a second generator | Its seeds give other updates. The comparisons and the minimum counts are unchanged. |
+| `RemovalOfManySegmentsKeepsFewFilesOpen` removes the segments in several calls | The same limit for each call. `TruncationTest` checks that a member makes those calls. |
+| Two mutations follow their code | Each injects the same defect. |
+| `test_plan_reports_a_loss_that_a_checkpoint_proves` names its source node | The same loss. A new assertion covers the default, which now avoids it. |
+| The simulator's recoveries prefer an intact log | The same scenarios as before. So **no seed covers the new default**, a recovery from later checkpoints; only unit and process tests do. |
+| `test_connector_rollback.py` and the pipe test of `test_known_limits.py` are deleted | Both were expected failures. `test_previous_release_ignores_the_keys_and_chunks_of_an_abandoned_copy` and `test_first_million_rows_of_a_pipe_are_validated_in_any_mode` assert the same. |
+| Aligned reads, unfinished restores and colliding link keys within one database are no longer expected failures | Stricter |

@@ -12,6 +12,8 @@ using std::chrono::milliseconds;
 
 TEST(EpochLimitTest, RisesWithTheGraphWhileEpochsAreFast) {
   EpochLimit limit(200'000);
+  EXPECT_EQ(limit.GetUpdateLimit(1'000'000), 200'000);
+  EXPECT_EQ(limit.GetUpdateLimit(40'000'000), 800'000);
   limit.RecordEpoch(1000, Duration(0));
   EXPECT_EQ(limit.GetUpdateLimit(1'000'000), 200'000);
   EXPECT_EQ(limit.GetUpdateLimit(5'000'000), 400'000);

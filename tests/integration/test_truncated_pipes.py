@@ -31,7 +31,10 @@ def test_last_row_of_a_pipe_needs_a_line_end(start_cluster, tmp_path):
     for script in [
         "cat graph.csv | spantree import -",
         "cat graph.csv | spantree import - --bulk",
-        "cat graph.csv | spantree apply /dev/stdin --batch-rows 1 --prefetch-rows 1 --job ''",
+        (
+            "cat graph.csv | spantree apply /dev/stdin --no-bulk --batch-rows 1 --prefetch-rows 1"
+            " --job ''"
+        ),
         "iconv -t utf-16 graph.csv | spantree import - --encoding utf-16",
         "spantree import <(cat graph.csv)",
         "gzip < graph.csv | spantree import -",
