@@ -52,6 +52,7 @@ These had 2M sites and `metro`, where `central-cuts` with at most 400 modified l
 - Hubs, tied costs and 16 large clusters stayed below 15% with these workloads.
 
 A wrong guess was that `trunk-cuts` on `towns` hurts at once at any size. It hurts only after a relabelling, and at 40M sites none was due within 3.5M updates.
+After one, searches of 9,700 cuts examined 19% there, in a trace that omitted the other slots' non-tree links. So the small traces overstate the full graph.
 
 ## Tests
 
