@@ -210,7 +210,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-clone-replaces-connector](bug-clone-replaces-connector.md): The connector of a physical clone replaced that of the original
 - [bug-closed-standard-input](bug-closed-standard-input.md): `import -` hung if its standard input was closed
 - [bug-closed-write-after-pause](bug-closed-write-after-pause.md): A write whose client had disconnected applied after its node was paused
-- [bug-closed-write-over-tls](bug-closed-write-over-tls.md): A large abandoned write still applies after a pause over TLS
+- [bug-closed-write-over-tls](bug-closed-write-over-tls.md): A large abandoned write still applied after a pause over TLS
 - [bug-colliding-ids-stop-epochs](bug-colliding-ids-stop-epochs.md): Ids that collide in a hash table stopped the epochs
 - [bug-color-taken-for-comment](bug-color-taken-for-comment.md): A hexadecimal color was refused as a comment
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer

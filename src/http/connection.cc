@@ -237,6 +237,7 @@ Awaitable<> Connection::ServeRequests() {
   std::ignore = stream_.socket().set_option(tcp::socket::keep_alive(true), ignored);
   deadline_ = Clock::now() + context_.options.header_timeout;
   WatchDeadline();
+  stream_.EnableArrivalTime();
   bool is_open = true;
   if (context_.options.tls) is_open = co_await AcceptTls();
   if (is_open && excess_connection_) {
@@ -294,11 +295,8 @@ Awaitable<bool> Connection::ServeRequest() {
   is_head_request_ = message.method() == http::verb::head;
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());
-  // A pause of this process may have preceded the header. Reading a large body makes the peer's
-  // kernel send the rest, so a later sample would miss that, also one for a pipelined request.
-  const bool may_delay_write =
-      request_class_ == RequestClass::kWrite || !parser.is_done() || HasUnreadInput();
-  if (may_delay_write && !arrival_time_) arrival_time_ = GetLastReceiveTime();
+  // The duration of a read must not count for a write that arrives while its handler runs.
+  if (request_class_ != RequestClass::kWrite && parser.is_done()) ResetArrivalTimeIfDrained();
   if (!parser.is_done()) {
     const Result<error_code> result = co_await ReadBody(parser);
     if (!result) {
@@ -313,7 +311,7 @@ Awaitable<bool> Connection::ServeRequest() {
 
   deadline_ = Clock::time_point::max();
   std::optional<Response> response = co_await RunHandler(message, std::move(*target));
-  if (arrival_time_ && !HasUnreadInput()) arrival_time_.reset();
+  ResetArrivalTimeIfDrained();
   co_return co_await FinishRequest(std::move(response));
 }
 

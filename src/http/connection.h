@@ -140,10 +140,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteResponse(const Response& response);
   Awaitable<bool> WriteLargeBody(std::string_view body);
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
-  // Returns when the kernel last received data from the peer.
-  Clock::time_point GetLastReceiveTime();
-  // True if more bytes, or the end of the peer's stream, have been received.
-  bool HasUnreadInput();
+  // A pipelined request keeps the arrival time of its predecessor.
+  void ResetArrivalTimeIfDrained();
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
   void CloseSocket();
@@ -182,8 +180,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
-  // Set for every write. A pipelined request keeps that of its predecessor.
-  std::optional<Clock::time_point> arrival_time_;
   std::optional<Clock::time_point> first_call_time_;
   Duration call_allowance_{};
   std::string authorization_;

@@ -1,5 +1,4 @@
 // The writing half of Connection.
-#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/beast/http/status.hpp>
@@ -102,21 +101,13 @@ Awaitable<> Connection::FinishStream() {
 
 bool Connection::IsPeerConnected() { return IsSocketConnected(stream_.socket().native_handle()); }
 
-Connection::Clock::time_point Connection::GetLastReceiveTime() {
-  tcp_info info{};  // A failure leaves it zero.
-  socklen_t info_bytes = sizeof(info);
-  ::getsockopt(stream_.socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
-  return Clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
-}
-
-bool Connection::HasUnreadInput() {
-  pollfd descriptor{.fd = stream_.socket().native_handle(), .events = POLLIN};
-  return read_buffer_.size() > 0 || ::poll(&descriptor, 1, 0) > 0;
+void Connection::ResetArrivalTimeIfDrained() {
+  if (read_buffer_.size() == 0) stream_.ResetArrivalTimeIfDrained();
 }
 
 AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
   return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle(),
-          arrival_time = arrival_time_.value_or(Clock::now())](Duration min_delay) {
+          arrival_time = stream_.arrival_time().value_or(Clock::now())](Duration min_delay) {
     return Clock::now() - arrival_time >= min_delay &&
            (owner.expired() || !IsSocketConnected(socket_descriptor));
   };

@@ -35,6 +35,7 @@ class HttpServer::Listener {
                                context_.options.listen_address, context_.options.port)),
         port_(acceptor_.local_endpoint().port()),
         retry_timer_(accepting_loop_.io_context()) {
+    SocketStream::EnableReceiveTimestamps(acceptor_);
     boost::asio::post(accepting_loop_.io_context(), [this] { AcceptConnection(); });
   }
 

@@ -9,6 +9,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
+#include <chrono>
+#include <optional>
 #include <span>
 
 namespace spantree {
@@ -17,6 +19,7 @@ class SocketStream {
  public:
   using Socket = boost::asio::ip::tcp::socket;
   using ErrorCode = boost::system::error_code;
+  using Clock = std::chrono::steady_clock;
   using executor_type = Socket::executor_type;
 
   explicit SocketStream(Socket socket, std::unique_ptr<TlsSession> tls = nullptr)
@@ -31,10 +34,11 @@ class SocketStream {
       is_writing ? tls_->ConsumeOutput(byte_count) : tls_->CommitInput(byte_count);
       if (error) return self.complete(error);
       const bool is_complete = tls_->AdvanceHandshake();
+      ResetArrivalTimeIfDrained();
       is_writing = HasUnsentBytes();  // After a failure, the alert.
       if (is_writing) return socket_.async_write_some(tls_->GetOutput(), std::move(self));
       if (is_complete || tls_->error()) return self.complete(tls_->error());
-      socket_.async_read_some(tls_->PrepareInput(0), std::move(self));
+      ReadSocket(tls_->PrepareInput(0), std::move(self));
     };
     return boost::asio::async_compose<Token, void(ErrorCode)>(step, token, socket_);
   }
@@ -62,7 +66,7 @@ class SocketStream {
   auto async_read_some(const Buffers& buffers, Token&& token)
       -> BOOST_ASIO_INITFN_RESULT_TYPE(Token, void(ErrorCode, size_t)) {
     auto start = [this, buffer = boost::asio::mutable_buffer(buffers)](auto handler) -> void {
-      if (!tls_) return socket_.async_read_some(buffer, std::move(handler));
+      if (!tls_) return ReadSocket(buffer, std::move(handler));
       boost::asio::async_compose<decltype(handler), Transfer>(TlsRead{*this, buffer}, handler,
                                                               socket_);
     };
@@ -76,6 +80,15 @@ class SocketStream {
   // Tells the peer that the data is complete, without blocking.
   void ShutDownWrites();
   std::string DescribeError(ErrorCode error) const;
+
+  // Sets SO_TIMESTAMP, which accepted sockets inherit. Without it, arrival_time() can be too late.
+  static void EnableReceiveTimestamps(boost::asio::ip::tcp::acceptor& acceptor);
+  // From now on, a read of the socket sets arrival_time() unless that has a value.
+  void EnableArrivalTime() { tracks_arrival_time_ = true; }
+  // When the kernel received the first byte that was read since the reset.
+  std::optional<Clock::time_point> arrival_time() const { return arrival_time_; }
+  // Keeps arrival_time() if the TLS session or the socket has more bytes, or the end of the stream.
+  void ResetArrivalTimeIfDrained();
 
   executor_type get_executor() { return socket_.get_executor(); }
   Socket& socket() { return socket_; }
@@ -95,7 +108,7 @@ class SocketStream {
       if (plaintext_bytes == 0 && !error) error = tls.error();
       const bool may_complete = std::exchange(has_suspended, true);
       if (plaintext_bytes == 0 && buffer.size() > 0 && !error) {
-        stream.socket_.async_read_some(tls.PrepareInput(buffer.size()), std::move(self));
+        stream.ReadSocket(tls.PrepareInput(buffer.size()), std::move(self));
       } else if (may_complete) {
         self.complete(error, size_t{plaintext_bytes});
       } else {
@@ -109,11 +122,35 @@ class SocketStream {
     bool has_suspended = false;
   };
 
+  // Every read of the socket. A read can reopen the receive window, after which the peer's kernel
+  // sends more. So this waits with MSG_PEEK, and samples the arrival time before it reads.
+  template <class Handler>
+  void ReadSocket(boost::asio::mutable_buffer buffer, Handler handler) {
+    if (!tracks_arrival_time_ || arrival_time_) {
+      return socket_.async_read_some(buffer, std::move(handler));
+    }
+    auto step = [this, buffer, has_peeked = false](auto& self, ErrorCode error = {},
+                                                   size_t = 0) mutable -> void {
+      if (!std::exchange(has_peeked, true)) {
+        return socket_.async_receive(boost::asio::buffer(buffer, 1), Socket::message_peek,
+                                     std::move(self));
+      }
+      if (error) return self.complete(error, 0);
+      arrival_time_ = GetFirstByteArrivalTime();
+      const size_t byte_count = socket_.read_some(buffer, error);  // Input is waiting.
+      self.complete(error, byte_count);
+    };
+    boost::asio::async_compose<Handler, Transfer>(step, handler, socket_);
+  }
+
+  Clock::time_point GetFirstByteArrivalTime();
   // Advances `buffers` past the bytes that it encrypts, and returns their number.
   size_t EncryptBatch(std::span<boost::asio::const_buffer> buffers);
 
   Socket socket_;
   std::unique_ptr<TlsSession> tls_;
+  bool tracks_arrival_time_ = false;
+  std::optional<Clock::time_point> arrival_time_;
 };
 
 }  // namespace spantree

@@ -69,6 +69,10 @@ asio::mutable_buffer TlsSession::PrepareInput(size_t plaintext_bytes) {
   return input_.prepare(byte_count);
 }
 
+bool TlsSession::HasBufferedInput() const {
+  return input_.size() > 0 || SSL_has_pending(session_.get()) == 1;
+}
+
 void TlsSession::ConsumeOutput(size_t byte_count) {
   output_.consume(byte_count);
   if (output_.size() == 0 && output_.capacity() > kMaxRecordBytes) output_.shrink_to_fit();

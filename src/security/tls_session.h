@@ -28,6 +28,8 @@ class TlsSession {
   // Space for received ciphertext, for a reader that has room for `plaintext_bytes`.
   boost::asio::mutable_buffer PrepareInput(size_t plaintext_bytes);
   void CommitInput(size_t byte_count) { input_.commit(byte_count); }
+  // True if received bytes, decrypted or not, have yet to be returned by Decrypt.
+  bool HasBufferedInput() const;
   boost::asio::const_buffer GetOutput() const { return output_.data(); }
   void ConsumeOutput(size_t byte_count);
 

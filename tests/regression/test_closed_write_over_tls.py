@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import socket
 import ssl
 import time
@@ -11,14 +12,58 @@ import pytest
 from authorities import get_credential_flags, initialize_authority, read_token
 from cluster_processes import TIMEOUT_S, run_command
 from fault_cluster import make_put, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 GATEWAY = 1
-KNOWN_ISSUE = mark_known_issue("the first TLS read reopens the receive window", is_strict=False)
 
 
-@pytest.mark.parametrize("padding_bytes", [0, pytest.param(200_000, marks=KNOWN_ISSUE)])
-def test_abandoned_write_over_tls_is_dropped(make_cluster, tmp_path, padding_bytes):
+class TlsClient:
+    """Sends the last flight of its handshake only together with the first request."""
+
+    def __init__(self, connection: socket.socket, context: ssl.SSLContext) -> None:
+        self.connection = connection
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.session = context.wrap_bio(self.incoming, self.outgoing, server_hostname="localhost")
+        while True:
+            with suppress(ssl.SSLWantReadError):
+                self.session.do_handshake()
+                return
+            connection.sendall(self.outgoing.read())
+            assert self.receive_ciphertext(), "the node closed the connection in the handshake"
+
+    def receive_ciphertext(self) -> int:
+        return self.incoming.write(self.connection.recv(1 << 16))
+
+    def send_requests(self, requests: str) -> None:
+        self.session.write(requests.encode())
+        # Writes of this size leave a remainder of the window, which the kernel fills 250 ms later.
+        while ciphertext := self.outgoing.read(50_000):
+            self.connection.sendall(ciphertext)
+
+    def receive_statuses(self, response_count: int) -> list[bytes]:
+        responses = b""
+        while len(statuses := re.findall(rb"HTTP/1.1 (\d{3})", responses)) < response_count:
+            try:
+                plaintext = self.session.read(1 << 16)
+                assert plaintext, f"close_notify after {statuses=}"
+                responses += plaintext
+            except ssl.SSLWantReadError:
+                assert self.receive_ciphertext(), f"end of stream after {statuses=}"
+        return statuses
+
+
+def format_read(padding_bytes: int) -> str:
+    return f"GET /livez HTTP/1.1\r\nHost: localhost\r\nPadding: x{'x' * padding_bytes}\r\n\r\n"
+
+
+# 200,000 bytes exceed the receive buffer, so their end arrives only after the pause.
+@pytest.mark.parametrize(
+    ("pauses_in_handshake", "read_count", "padding_bytes"),
+    [(False, 0, 0), (False, 0, 200_000), (True, 0, 200_000), (False, 50, 0)],
+    ids=["small", "large", "behind_handshake", "behind_reads"],
+)
+def test_abandoned_write_over_tls_is_dropped(
+    make_cluster, tmp_path, pauses_in_handshake, read_count, padding_bytes
+):
     authority = initialize_authority(tmp_path / "authority")
     cluster = make_cluster(2, ["--security-dir", authority / "hosts/localhost"], uses_proxy=False)
     cluster.node_flags = {0: ["--role", "log+forest+shard"], GATEWAY: ["--role", "gateway"]}
@@ -46,16 +91,23 @@ def test_abandoned_write_over_tls_is_dropped(make_cluster, tmp_path, padding_byt
         return json.dumps({"updates": [make_put(1, 1, 2, cost)]})
 
     fetch_json(GATEWAY, "/v1/tree")
-    with closing(open_connection(GATEWAY)) as connection:
-        connection.request("GET", "/livez")
-        connection.getresponse().read()
-        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    body = format_write(1) + " " * padding_bytes
+    write = f"POST /v1/updates HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n"
+    write += f"Authorization: {headers['Authorization']}\r\n\r\n{body}"
+    address = "127.0.0.1", cluster.get_http_port(GATEWAY)
+    with socket.create_connection(address, timeout=TIMEOUT_S) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        client = TlsClient(connection, context)
+        if not pauses_in_handshake:
+            client.send_requests(format_read(0))
+            assert client.receive_statuses(1) == [b"200"]
         cluster.pause_node(GATEWAY)
-        connection.request("POST", "/v1/updates", format_write(1) + " " * padding_bytes, headers)
-        socket.socket.shutdown(connection.sock, socket.SHUT_WR)  # SSLSocket's would end TLS.
+        client.send_requests(format_read(4000) * read_count + write)
+        connection.shutdown(socket.SHUT_WR)
         fetch_json(0, "/v1/updates", format_write(2))
         time.sleep(0.5)
         cluster.resume_node(GATEWAY)
-        connection.getresponse().read()
+        statuses = client.receive_statuses(read_count + 1)
     cost = fetch_json(0, "/v1/links/1")["link"]["cost"]
-    check_promise(cost == "2", f"the abandoned write has overwritten cost=2 with cost={cost}")
+    assert cost == "2", f"the abandoned write has overwritten cost=2 with cost={cost}"
+    assert statuses == [b"200"] * read_count + [b"503"]
