@@ -23,13 +23,32 @@ bool ContainsCheckpoint(const wire::History& history, const Checkpoint& checkpoi
                        Version(checkpoint.version()));
 }
 
-// Returns the checkpoints after `version` that their nodes would load.
+// True if `committed` shows a later election in the generation of `log`, and does not show that it
+// has kept all entries of `log`. Only the start of a timeline records the entries that were kept.
+bool MayHaveReplacedEntries(const wire::History& committed, const wire::History& log) {
+  if (GetGenerationId(committed) != GetGenerationId(log)) return false;
+  const uint64_t common = FindLastCommonTimeline(committed, log);
+  const bool has_last_timeline = common == GetLastTimeline(log).number();
+  const LogPosition end = GetTimelineEnd(committed, common);
+  const LogPosition last = DecodePosition(log.last_position());
+  if (!FindNextTimeline(committed, common)) return has_last_timeline && end.term > last.term;
+  return !has_last_timeline || end.term != last.term || end.index < last.index;
+}
+
+// A later leader assigns the versions of replaced entries to other writes, so only the committed
+// version of `log` is comparable with that of its checkpoints.
+bool IsAfterLog(const Checkpoint& checkpoint, const wire::StoredLogSummary& log) {
+  const bool may_be_replaced = MayHaveReplacedEntries(checkpoint.history(), log.history());
+  return checkpoint.version() > (may_be_replaced ? log.committed_version() : log.last_version());
+}
+
+// Returns the checkpoints after `log` that their nodes would load.
 std::multimap<NodeId, const Checkpoint*> ListLaterCheckpoints(const Survivors& survivors,
-                                                              uint64_t version) {
+                                                              const wire::StoredLogSummary& log) {
   std::multimap<NodeId, const Checkpoint*> checkpoints;
   for (const auto& [node, summary] : survivors) {
     for (const Checkpoint& checkpoint : summary->slot_checkpoints()) {
-      if (checkpoint.version() > version && !checkpoint.is_diverged() &&
+      if (IsAfterLog(checkpoint, log) && !checkpoint.is_diverged() &&
           ContainsCheckpoint(summary->history(), checkpoint)) {
         checkpoints.emplace(node, &checkpoint);
       }
@@ -42,9 +61,11 @@ std::multimap<NodeId, const Checkpoint*> ListLaterCheckpoints(const Survivors& s
 // version, that history would also contain the later checkpoints of earlier timelines.
 bool CanExtendLog(const Checkpoint& checkpoint, const wire::StoredLogSummary& log) {
   const wire::History& history = checkpoint.history();
+  const wire::History& prefix =
+      MayHaveReplacedEntries(history, log.history()) ? log.committed_history() : log.history();
   return !history.timelines().empty() &&
          GetLastTimeline(history).base_epoch_version() <= checkpoint.version() &&
-         (log.history().last_position().index() == 0 || ContainsHistory(history, log.history()));
+         (prefix.last_position().index() == 0 || ContainsHistory(history, prefix));
 }
 
 // Protocol version 6 does not record a restore, so any checkpoint may supply the evidence.
@@ -79,7 +100,7 @@ auto GetRank(const Checkpoint& checkpoint) {
 std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
                                                          const Survivors& survivors) {
   wire::StoredLogSummary log = source.log();
-  const auto checkpoints = ListLaterCheckpoints(survivors, log.last_version());
+  const auto checkpoints = ListLaterCheckpoints(survivors, log);
   const Checkpoint* base = nullptr;
   for (const auto& [node, checkpoint] : checkpoints) {
     if ((base == nullptr || GetRank(*checkpoint) > GetRank(*base)) &&
@@ -117,7 +138,7 @@ uint64_t FindCatalogVersion(const wire::StoredLogSummary& log, const wire::Store
 void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
                                 bool is_chosen) {
   const NodeId node = source.node().id();
-  const auto checkpoints = ListLaterCheckpoints(survivors, source.log().last_version());
+  const auto checkpoints = ListLaterCheckpoints(survivors, source.log());
   const auto is_within_restore = [&](const Checkpoint* checkpoint) {
     return IsWithinRestore(checkpoint->version(), checkpoints);
   };

@@ -9,7 +9,8 @@
 namespace spantree {
 
 // Returns the summary of a log that ends at the newest such state after the log of `source`, or
-// nullopt if there is none.
+// nullopt if there is none. A state of a later leader follows that log's uncommitted entries,
+// whatever their versions.
 std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
                                                          const Survivors& survivors);
 

@@ -141,6 +141,73 @@ TEST_F(PlanTest, IntactLogIsReplacedOnlyByLaterCheckpointsOfOneVersion) {
   EXPECT_EQ(make_plan({.prefers_intact_log = true}).kept_version(), 1);
 }
 
+class UncommittedTailTest : public PlanTest {
+ protected:
+  // The log of node 0 shows version 1 as committed. All slots have a checkpoint of version 2.
+  UncommittedTailTest() {
+    StopWithOutdatedNode();
+    for (const uint32_t slot_index : {0, 1, 2}) WriteSlotCheckpoint(1, slot_index, /*version=*/2);
+    summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+    summaries[1].clear_log();
+    log_end = DecodePosition(summaries[0].log().history().last_position());
+  }
+
+  // Returns the history of the log of node 0, with another last position.
+  wire::History MakeHistory(LogPosition last_position) const {
+    wire::History history = summaries[0].log().history();
+    *history.mutable_last_position() = EncodePosition(last_position);
+    return history;
+  }
+
+  // Returns a history whose last timeline starts after `base_index` of the log of node 0.
+  wire::History MakeRestartedHistory(LogIndex base_index) const {
+    wire::History history = MakeHistory({log_end.term + 1, log_end.index + 9});
+    wire::Timeline timeline;
+    timeline.set_number(GetLastTimeline(history).number() + 1);
+    timeline.set_id(5);
+    *timeline.mutable_base_position() = EncodePosition({log_end.term, base_index});
+    timeline.set_base_epoch(1);
+    timeline.set_base_epoch_version(1);
+    AppendTimeline(history, timeline);
+    return history;
+  }
+
+  // The log of node 0 gets two uncommitted entries that end at `last_version`.
+  wire::RecoveryPlan MakePlan(uint64_t last_version, const wire::History& checkpoint_history) {
+    wire::StoredLogSummary& log = *summaries[0].mutable_log();
+    log.set_last_version(last_version);
+    *log.mutable_history() = MakeHistory({log_end.term, log_end.index + 2});
+    *summaries[1].mutable_history() = checkpoint_history;
+    for (wire::SlotCheckpointSummary& checkpoint : *summaries[1].mutable_slot_checkpoints())
+      *checkpoint.mutable_history() = checkpoint_history;
+    return PlanRecovery(summaries, {.generation_id = 7});
+  }
+
+  std::vector<wire::DirectorySummary> summaries;
+  LogPosition log_end;
+};
+
+TEST_F(UncommittedTailTest, CheckpointsOfALaterLeaderReplaceIt) {
+  for (const wire::History& history : {MakeHistory({log_end.term + 1, log_end.index + 2}),
+                                       MakeHistory({log_end.term + 1, log_end.index + 9}),
+                                       MakeRestartedHistory(log_end.index + 1)}) {
+    for (const uint64_t last_version : {1, 2, 3}) {
+      const wire::RecoveryPlan plan = MakePlan(last_version, history);
+      EXPECT_EQ(plan.kept_version(), 2) << last_version;
+      EXPECT_EQ(plan.catalog_version(), 1) << last_version;
+    }
+  }
+}
+
+TEST_F(UncommittedTailTest, IsContinuedIfNoLeaderCanHaveReplacedIt) {
+  for (const wire::History& history :
+       {MakeHistory({log_end.term, log_end.index + 9}), MakeRestartedHistory(log_end.index + 2)}) {
+    const wire::RecoveryPlan plan = MakePlan(/*last_version=*/3, history);
+    EXPECT_EQ(plan.kept_version(), 3);
+    EXPECT_FALSE(plan.has_catalog_version());
+  }
+}
+
 TEST_F(PlanTest, CheckpointsBeforeTheEndOfARestoreAreNotContinued) {
   StopWithOutdatedNode();
   for (const uint32_t slot_index : {0, 1, 2}) WriteSlotCheckpoint(1, slot_index, /*version=*/2);
