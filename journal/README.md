@@ -166,7 +166,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [ci-time](ci-time.md): The duration of the builds, tests and linters
 - [cost-of-corrections](cost-of-corrections.md): The timing against d7e3101
 - [liveness-simulation](liveness-simulation.md): A simulation that never repairs the failed nodes
-- [test-harness-races](test-harness-races.md): Two failures that the tests caused themselves
+- [test-harness-races](test-harness-races.md): Failures that the tests caused themselves
 
 ## Reviews
 

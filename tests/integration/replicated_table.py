@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Iterator
 
 from cluster_processes import wait_until
@@ -44,10 +45,21 @@ class ReplicatedTable:
         )
         wait_until(lambda: self.standby.query_value(query) == "t", "the standby has caught up")
 
+    def stop_sender_if_idle(self, pid: int) -> bool:
+        """A busy sender may hold a spinlock, for which every commit would then wait."""
+        os.kill(pid, signal.SIGSTOP)
+        status_path = Path(f"/proc/{pid}/status")
+        wait_until(lambda: "(stopped)" in status_path.read_text(), "the WAL sender is stopped")
+        query = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}"
+        if self.sync.server.query_value(query) == "WalSenderMain":
+            return True
+        os.kill(pid, signal.SIGCONT)
+        return False
+
     @contextmanager
     def pause_replication(self) -> Iterator[None]:
         pid = int(self.sync.server.find_standby_sender())
-        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: self.stop_sender_if_idle(pid), "the WAL sender is stopped while idle")
         try:
             yield
         finally:
