@@ -165,7 +165,7 @@ In the third run the host withheld little. Its slowest epochs are runs of three 
 
 A further question followed from those runs, whose lags were higher than earlier ones: is that the hosts or the code? Only two commits that alternate on the same 12 machines can tell.
 
-[The manual](../docs/performance.md) has the results. The hosts were busier than in the earlier runs, and `/proc/stat` was sampled on every node.
+[The manual](../docs/performance.md) has the results, except [those of 12 nodes](#release-020-on-12-nodes). The hosts were busier than in the earlier runs, and `/proc/stat` was sampled on every node.
 
 ### The national graph (b07a6beb)
 
@@ -213,3 +213,33 @@ Each commit had its own import of the same graph, and all nodes were restarted b
 
 One commit varies more between its runs than the two differ, so the hosts explain the higher lags, and the faster search shows no gain here. The 1,663 is one stall of 1.4 s in the load's first second,
 2 s after the last slot had loaded. Its cause was not found.
+
+## Release 0.2.0 on 12 nodes
+
+Commit b81093ba in the default roles: 9 shard nodes, 7 of which also hold the log, and 3 forest nodes.
+
+| Load | Seconds | p50 | p99 | p99.9 | Maximum | Read p99 | Target |
+|---|---|---|---|---|---|---|---|
+| The planner's, `tree-raises`; two nodes lost 2 cores each on average | 300 | 170 | 420 | **520** | 597 | 10 | p99.9 of 100 |
+| The planner's, `tree-hits` | 60 | 121 | 243 | **283** | 317 | 4.8 | The same |
+| The planner's, `metro` | 30 | 80 | 166 | **195** | 217 | 8.4 | The same |
+| The planner's, `tree-burst` | 28 | 399 | 2,048 | 2,212 | 2,212 | 7.4 | |
+| The planner's, `burst` | 18 | 157 | 626 | 626 | 626 | 6.7 | |
+| 800,000 `tree-hits`/s: a drain of **435,000/s** | 12 | 6,291 | 10,551 | 10,876 | 10,876 | 48 | 500,000/s sustained |
+| The planner's, `tree-hits`, right after a restart of all nodes | 60 | 69 | 133 | **158** | 182 | 276 | p99.9 of 100 |
+| 330,000 `tree-hits`/s | 300 | 799 | 2,277 | 2,753 | **2,957** | 43 | Maximum of 2,000 |
+| The planner's, `tree-hits`; a shard node and the coordinator die and are replaced | 130 | 97 | 373 | 590 | **655** | 21 | Maximum of 500 |
+
+On quieter hosts, the earlier commit 5776a70a had a median of 54 and a p99.9 of **193** over 5 minutes of `tree-raises`.
+In one run, writes stalled for 1.4 s just after the import, for an unknown reason.
+
+| | Measured | Target | What limits it |
+|---|---|---|---|
+| Cores of the busiest shard node, `tree-raises` | **1.2** | 1 | The search, and rebuilds of its index |
+| Import until healthy | **167 s** | 120 s | Storing the rows in the log took 143 s |
+| First write after all nodes restart, right after the drain | **30 s** | 25 s | The forest replays the log for 11 to 18 s, and the slots then fetch their labels |
+| Peak bytes per site | **149**; 183 in overload | 128 | The changes that accumulate during a rebuild of the forest |
+| Peak bytes per link replica | 92; **99** in the drain | 96 | |
+
+The lag is about two epochs. With `tree-hits`, an epoch took 34 ms after the restart: the search 9, transfers 9, and apply and commit 8.
+In the drain, the coordinator's stages were 43% of an epoch and the search 41%. The [hardware's bounds](epoch-roofline.md) are a lag of 26 ms and 2.7M tree hits/s.

@@ -26,11 +26,12 @@ Lags are in ms. The runs are in their order, on the same machines.
 | 4: 4cb04d58 | 84; 150; 182; 209 | 204; 1,620 | 441,000 |
 | 5: 0.2.0 | 124; 305; 373; 406 | 340; 2,011 | 359,000 |
 | 6: 4cb04d58 | 67; 132; 173; 213 | 179; 1,366 | 373,000 |
+| 7: 4cb04d58, after its import; 300 s of `central-cuts` | 66; 238; 406; 493 | 301; 1,440 | 468,000 |
 | Target | p99.9 of 100 | Maximum of 750 | 500,000 sustained |
 | [Limit](epoch-roofline.md) | 26 | 230 | 2,700,000 |
 
 **Every target is missed.** The limit counts the hops, the bytes through one node, and the cache lines on 8 cores. In run 2 the load generator's host withheld 3 cores, and 5% of its queries went unanswered.
-The drains of the two programs overlap, so these runs show no certain gain there.
+The slowest drain of the new program was only 4% above the fastest of 0.2.0.
 
 The cores that each host withheld, for nodes 0 to 11 and then the load generator:
 
@@ -42,6 +43,22 @@ The cores that each host withheld, for nodes 0 to 11 and then the load generator
 | 4: 4cb04d58 | 0.6 0.1 0.2 0.2 0.2 0.3 2.5 0.3 0.1 0.4 0.3 1.6 0.9 | 0.3 0.0 0.0 0.0 0.5 0.2 2.7 0.3 0.1 0.3 0.7 0.5 0.4 | 0.6 0.0 0.1 0.0 0.2 1.4 3.4 0.1 0.0 0.8 0.3 0.3 0.0 |
 | 5: 0.2.0 | 0.6 0.1 0.1 0.1 0.6 0.2 0.5 0.0 0.1 0.5 0.4 1.8 0.6 | 0.1 1.5 0.0 0.1 0.1 0.0 1.2 0.0 0.0 0.2 0.1 0.6 0.3 | 0.5 0.8 0.0 0.1 0.5 0.0 2.3 0.1 0.1 0.3 0.1 0.3 0.1 |
 | 6: 4cb04d58 | 0.0 1.6 0.1 0.0 0.9 0.1 0.3 0.1 1.8 0.3 0.5 1.4 0.2 | 0.0 0.9 0.1 0.0 0.6 0.1 0.1 0.0 0.5 0.4 0.4 0.4 0.5 | 0.1 0.1 0.3 0.0 0.3 0.2 1.0 0.0 0.0 0.5 0.0 0.2 0.0 |
+| 7: 4cb04d58, after its import; 300 s of `central-cuts` | 0.2 2.4 0.3 0.3 0.3 0.3 0.6 0.1 0.6 0.6 0.5 0.4 0.3 | 0.1 0.8 0.0 0.0 0.5 0.0 0.4 0.0 0.0 0.9 2.0 0.7 0.2 | 0.1 0.6 0.1 0.2 0.7 0.0 1.5 0.0 0.0 0.1 2.1 0.1 0.0 |
+
+**Five minutes are worse than 75 s.** Run 7 had a lag below 280 ms except between its seconds 225 and 240. The hosts then withheld 2.8 to 4.3 cores from the coordinator, and 1.3 to 2.6 from four other nodes.
+Release 0.2.0 had no run of that length here. The imports took 188 s with 0.2.0 and 185 s with 4cb04d58.
+
+Run 7 went on with 300 s of `tree-hits` at 350,000 updates/s. The lag was 643, 1,745, 2,212 and at most 2,359 ms, so **even that rate was not sustained** within 2 s. Node 1 lost 2.2 cores on average, and three others 0.4 to 0.9.
+In the three slowest epochs, a transfer took 316 ms, and the merge among slots 757 and 597; neither was traced.
+
+| Peak of the largest node, bytes | 0.2.0, runs 1, 3 and 5 | 4cb04d58, runs 4, 6 and 7 |
+|---|---|---|
+| Per site, after `central-cuts` | 147; 135; 134 | 134; 133; 142 |
+| Per site, after the drain | 173; 179; 162 | 164; 170; 186 |
+| Per link replica, after `central-cuts` | 87; 85; 83 | 86; 86; 90 |
+| Per link replica, after the drain | 94; 91; 94 | 92; 94; 95 |
+
+The busiest shard node used 2.1 to 2.3 cores under `central-cuts`, against 1.1 and 1.3 in runs 3 and 5.
 
 ## The epochs of runs 3 and 4
 
