@@ -72,6 +72,31 @@ The start against 49a699bc, which also has the [new index](index-targets.md). Th
 
 The policy minimizes wall time. A small slot with many cuts now scans on all cores where it used the index on one or two, which more than doubles its CPU time.
 
+## Three nodes on one idle machine
+
+Release 0.2.0 (cf42f540) and bc9659c7 alternated on an idle 32-core AMD EPYC virtual machine, with a random seed per run. The commands were
+`bench/run.sh tree-hits --sites 5000000 --duration 15` and `bench/run.sh metro --sites 1000000 --duration 10`. These are all runs, and each was verified.
+Lags and latencies are in ms. The commits differ in much more than the search.
+
+| Figure | `tree-hits`, 0.2.0 | `tree-hits`, bc9659c7 | `metro`, 0.2.0 | `metro`, bc9659c7 |
+|---|---|---|---|---|
+| Import, s | 15.9, 15.1, 14.7 | 14.3, 14.7, 14.5 | 3.2, 3.2, 3.5 | 3.5, 3.4, 3.6 |
+| Lag p50 | 16.9, 17.2, 17.2 | 16.1, 15.7, 16.4 | 7.6, 7.9, 7.8 | 8.0, 8.5, 8.0 |
+| Lag p99 | 41, 41, 46 | 37, 30, 30 | 12.6, 12.0, 12.2 | 12.1, 12.9, 11.9 |
+| Lag p99.9 | 54, 52, 96 | 70, 37, 37 | 32, 15, 25 | 19, 16, 17 |
+| Maximum lag | 60, 56, 111 | 76, 43, 43 | 41, 17, 31 | 24, 19, 21 |
+| Local query p50 | 0.38, 0.39, 0.38 | 0.40, 0.40, 0.41 | 0.36, 0.36, 0.36 | 0.38, 0.39, 0.38 |
+| Local query p99 | 4.0, 3.6, 3.5 | 2.7, 2.8, 2.8 | 1.2, 1.1, 1.2 | 1.3, 1.3, 1.2 |
+| Local query p99.9 | 42, 7.7, 6.5 | 5.2, 5.6, 5.3 | 4.1, 3.1, 3.4 | 4.1, 4.2, 2.6 |
+| Slowest local query | 76, 50, 47 | 12, 36, 48 | 36, 6.6, 37 | 30, 62, 5.7 |
+| Mean % of a core per node | 238, 240, 234 | **483, 482, 493** | 122, 129, 128 | **152, 158, 158** |
+| Highest peak of a node, MiB | 4,890, 5,104, 4,914 | 5,231, 5,384, 5,358 | 1,180, 1,192, 1,185 | 1,253, 1,256, 1,207 |
+
+With `tree-hits`, the median lag fell by 6% and the p99 by a quarter, for twice the CPU time and 9% more memory. The ranges of the p99.9 overlap.
+`metro` gained nothing, and uses a quarter more CPU time. The added CPU time was not profiled.
+
+Not measured on this machine: `price-regions`, and the gain of the budget and the backoff (3d3b9556) by themselves.
+
 ## What failed
 
 - **Subcells** (ef0fd01d): a cell names its main group and has a bit for each 32nd of it. On regions it halved the mapped links, but the loop took 2.5 ns per link instead of 1.85.
