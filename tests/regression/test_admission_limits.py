@@ -104,8 +104,10 @@ def fill_cluster_and_reprice(cluster, tmp_path, link_count, site_id_bits, refusa
     )
 
     def is_import_refused():
-        """On a slow machine the timeout expires during the epoch of a bulk run. A rerun resumes."""
+        """The timeout can expire while earlier requests wait. A rerun then resumes."""
         errors = cluster.run_command("import", graph_file, "--timeout", 5).stderr
+        if "other requests hold the free memory" in errors:
+            return None
         assert re.search(f"{refusal_pattern}|await their epoch", errors), errors
         return re.search(refusal_pattern, errors)
 
