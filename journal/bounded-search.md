@@ -95,7 +95,8 @@ Lags and latencies are in ms. The commits differ in much more than the search.
 With `tree-hits`, the median lag fell by 6% and the p99 by a quarter, for twice the CPU time and 9% more memory. The ranges of the p99.9 overlap.
 `metro` gained nothing, and uses a quarter more CPU time. The added CPU time was not profiled.
 
-Not measured on this machine: `price-regions`, and the gain of the budget and the backoff (3d3b9556) by themselves.
+`price-regions` was not measured on this machine. The budget, the backoff and the parallel mapping (3d3b9556) alternated with their parent commit, in replays of 2M sites on 8 threads.
+The mean search took 3.5, 4.6 and 3.7 ms before and 2.4, 2.4 and 2.4 after on `trunk-cuts` with `towns`, which now mostly scans. On `central-cuts` it took 2.2, 2.4 and 2.0, and then 2.1, 2.0 and 2.0.
 
 ## What failed
 

@@ -63,7 +63,7 @@ In a large attempt the primaries advance while the cell finds the cuts, and must
 | | 16,000 to 20,000 | 6.8 | 6.7 | 0.3 | 13.7 |
 | | 20,000 to 24,000 | 8.1 | 5.7 | 0.3 | 14.0 |
 
-The cuts took 3 to 4 ms there, which is less than the second poll. The threshold is now 32,768. That follows from these traces, and was not measured by itself.
+The cuts took 3 to 4 ms there, which is less than the second poll. The threshold is now 32,768. That follows from these traces. Twelve local nodes, which have no round trip, showed no gain: at 150,000 `central-cuts`/s, the only one of three pairs on a quiet host had a median lag of 37 ms with both thresholds.
 
 ## A slow leader
 
