@@ -243,3 +243,13 @@ In one run, writes stalled for 1.4 s just after the import, for an unknown reaso
 
 The lag is about two epochs. With `tree-hits`, an epoch took 34 ms after the restart: the search 9, transfers 9, and apply and commit 8.
 In the drain, the coordinator's stages were 43% of an epoch and the search 41%. The [hardware's bounds](epoch-roofline.md) are a lag of 26 ms and 2.7M tree hits/s.
+
+## Failures at scale
+
+**The questions.** Three failures of release 0.2.0 at scale have no diagnosis, and none of their clusters fits on one machine.
+
+- Why did 4% of the national graph's queries go unanswered at three times the planner's load (32 nodes), and do they still?
+- Is a cluster of 499 one-core nodes healthy again soon after ten deaths?
+- Do writes still stall just after the import of the full graph (12 nodes)?
+
+Two faults have never been tried on the full graph: a node that dies at peak load, and one that dies during a slot split.
