@@ -478,6 +478,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-sixth-node-never-settles](bug-sixth-node-never-settles.md): A sixth node left the cluster unsettled for good
 - [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
 - [bug-slot-behind-small-history](bug-slot-behind-small-history.md): A slot reloaded without end behind a small history
+- [bug-slot-replay-exceeds-memory](bug-slot-replay-exceeds-memory.md): A slot split replayed the log without a memory bound
 - [bug-slot-with-two-replicas](bug-slot-with-two-replicas.md): The log was truncated behind two copies of a slot
 - [bug-slow-clock-hides-commit](bug-slow-clock-hides-commit.md): A clock that is behind hides a commit after a forced recovery
 - [bug-slow-link-never-completes](bug-slow-link-never-completes.md): Over a slow link, a command failed at every attempt

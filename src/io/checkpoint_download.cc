@@ -357,7 +357,7 @@ class CheckpointDownload::Attempt {
           file.Write(offset, chunk);
         },
         [this] {
-          ++download_.written_chunk_count_;
+          ++*download_.progress_count_;
           --queued_write_count_;
           FillWindow();
         });
@@ -368,8 +368,13 @@ class CheckpointDownload::Attempt {
 
   void InstallFile() {
     RunOnOutput(
-        [name = download_.name_, header = offer_->header, check_block = download_.check_block_](
-            TemporaryFile& file) { VerifyCheckpoint(file, name, header, check_block); },
+        [name = download_.name_, header = offer_->header, check_block = download_.check_block_,
+         progress_count = download_.progress_count_](TemporaryFile& file) {
+          VerifyCheckpoint(file, name, header, [&](std::string_view block) {
+            check_block(block);
+            ++*progress_count;
+          });
+        },
         [this] {
           RunOnOutput([name = download_.output_name_](TemporaryFile& file) { file.Commit(name); },
                       [this] { Finish(offer_->header); });

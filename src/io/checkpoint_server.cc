@@ -81,7 +81,8 @@ void CheckpointServer::OpenFile(const Caller& caller, uint64_t transfer_id,
         pin.file = opened->file;
         pin.offer = opened->offer;
         rpc_.Reply(caller, pin.offer);
-      }));
+      }),
+      Lane::kUrgentDisk);
 }
 
 void CheckpointServer::ReadChunk(const Caller& caller, Pin& pin, uint64_t offset) {
@@ -104,7 +105,8 @@ void CheckpointServer::ReadChunk(const Caller& caller, Pin& pin, uint64_t offset
         wire::Message reply;
         reply.mutable_checkpoint()->set_chunk(std::move(*chunk));
         rpc_.Reply(caller, std::move(reply));
-      }));
+      }),
+      Lane::kUrgentDisk);
 }
 
 void CheckpointServer::ScheduleExpiry(uint64_t transfer_id) {

@@ -2,6 +2,7 @@
 // and a transfer continues when the source replaces its file.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 
@@ -16,7 +17,8 @@ inline constexpr uint64_t kCheckpointChunkBytes = 512 << 10;
 inline constexpr size_t kCheckpointWindowChunks = 8;
 
 // Serves the checkpoint files of one service's directory. A transfer pins its file by keeping it
-// open; pins are limited in number and expire when unused.
+// open; pins are limited in number and expire when unused. It reads on Lane::kUrgentDisk, so that a
+// peer does not wait until this service has written or verified a whole file.
 class CheckpointServer {
  public:
   static constexpr size_t kMaxPinCount = 64;
@@ -103,8 +105,8 @@ class CheckpointDownload {
     busy_deadlines_[source] = start_time_ + timeout;
   }
 
-  // Of all attempts.
-  uint64_t written_chunk_count() const { return written_chunk_count_; }
+  // The chunks that all attempts have written, and the blocks that they have verified.
+  uint64_t progress_count() const { return *progress_count_; }
   // False if any source has offered a file at `minimum` or later, or has been silent.
   bool HasEverySourceRefused() const { return unrefused_sources_.empty(); }
 
@@ -127,7 +129,9 @@ class CheckpointDownload {
   BlockSink check_block_;
   Callback<CheckpointHeader> callback_;
   bool is_for_comparison_;
-  uint64_t written_chunk_count_ = 0;
+  // Shared with the disk lane.
+  const std::shared_ptr<std::atomic<uint64_t>> progress_count_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
   std::unique_ptr<Attempt> attempt_;
 };
 

@@ -5,14 +5,14 @@
 
 namespace spantree {
 
-// Runs `work` on the bulk disk lane and passes its value to `callback`. A CorruptionError becomes
+// Runs `work` on `lane` and passes its value to `callback`. A CorruptionError becomes
 // NOT_FOUND, since there is no usable file, and any other IoError becomes `io_error_code`.
 template <class Value>
 void RunDiskTask(Runtime& runtime, wire::ErrorCode io_error_code, std::function<Value()> work,
-                 Callback<Value> callback) {
+                 Callback<Value> callback, Lane lane = Lane::kBulkDisk) {
   auto result = std::make_shared<Result<Value>>(Error{});
   runtime.RunInBackground(
-      Lane::kBulkDisk,
+      lane,
       [result, io_error_code, work = std::move(work)] {
         try {
           *result = work();

@@ -48,7 +48,7 @@ struct Address {
 
 // Each lane of a service runs its work serially, in order, and independently of the other lanes.
 enum class Lane : uint8_t {
-  kUrgentDisk,     // Log appends.
+  kUrgentDisk,     // Log appends, and the reads of a checkpoint that a peer awaits.
   kBulkDisk,       // Checkpoints and catch-up reads.
   kCompute,        // Compaction, at a lower scheduling priority.
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.

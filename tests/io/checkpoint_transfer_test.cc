@@ -163,7 +163,7 @@ TEST_P(CheckpointTransferTest, MovesOnWhenTheDiskOfTheSourceStalls) {
   WaitForFirstWrite();
   Runtime& source = GetService(2).rpc.runtime();
   GetDisk(2).options().sync_latency = minutes(60);
-  source.RunInBackground(Lane::kBulkDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
+  source.RunInBackground(Lane::kUrgentDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
   ExpectDownload(older);
 }
 
@@ -277,15 +277,25 @@ TEST_P(CheckpointTransferTest, WaitsForASourceWhoseDiskLaneIsBusy) {
   const TestCheckpoint checkpoint = StoreCheckpoint(1, 5);
   Runtime& source = GetService(1).rpc.runtime();
   GetDisk(1).options().sync_latency = minutes(3);
+  source.RunInBackground(Lane::kUrgentDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
+  StartDownload();
+  ExpectDownload(checkpoint);
+}
+
+TEST_P(CheckpointTransferTest, DoesNotWaitUntilTheSourceHasWrittenAnotherFile) {
+  const TestCheckpoint checkpoint = StoreCheckpoint(1, 5);
+  Runtime& source = GetService(1).rpc.runtime();
+  GetDisk(1).options().sync_latency = minutes(3);
   source.RunInBackground(Lane::kBulkDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
   StartDownload();
+  EXPECT_TRUE(world.RunUntil([&] { return has_result(); }, minutes(1)));
   ExpectDownload(checkpoint);
 }
 
 TEST_P(CheckpointTransferTest, WaitsForAHungSourceUntilItsBusyTimeout) {
   Runtime& source = GetService(1).rpc.runtime();
   GetDisk(1).options().sync_latency = minutes(60);
-  source.RunInBackground(Lane::kBulkDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
+  source.RunInBackground(Lane::kUrgentDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
   StartDownload();
   GetService(0).download->SetBusyTimeout({1}, seconds(30));
   world.RunFor(seconds(30));

@@ -140,6 +140,11 @@ LogClient& LogCluster::GetClient() {
   return dynamic_cast<ClientService&>(service).client;
 }
 
+Runtime& LogCluster::GetClientRuntime() {
+  Service& service = *GetMachine(GetClientNode()).FindService(ServiceKind::kGateway);
+  return dynamic_cast<ClientService&>(service).rpc.runtime();
+}
+
 void LogCluster::SetSlowNodes(const std::set<NodeId>& nodes) {
   for (const NodeId member : members_) {
     Service& service = *GetMachine(member).FindService(ServiceKind::kLog);

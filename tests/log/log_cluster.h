@@ -55,6 +55,7 @@ class LogCluster {
   // `member` must be up.
   LogService& GetService(NodeId member);
   LogClient& GetClient();
+  Runtime& GetClientRuntime();
   // On the members and the client, which must be up.
   void SetSlowNodes(const std::set<NodeId>& nodes);
   // Starts a node after the client's, which reads all updates as a forest replica does.

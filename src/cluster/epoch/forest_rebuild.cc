@@ -40,11 +40,7 @@ ForestRebuild::ForestRebuild(ServiceContext& service, SourceSpeedTable& source_s
 }
 
 void ForestRebuild::DownloadSlot() {
-  if (HasWholeLog()) {
-    return ReadSlotUpdates(service_.log(), lifetime_, slot_, bounds_.base_version,
-                           bounds_.last_epoch_version,
-                           std::bind_front(&ForestRebuild::MergeSlot, this));
-  }
+  if (HasWholeLog()) return ReadUpdates(bounds_.base_version);
   download_ = std::make_unique<CheckpointDownload>(
       service_.rpc(), source_speeds_,
       GetAddresses(FindSlotReplicas(service_.placement(), slot_), ServiceKind::kShard),
@@ -57,23 +53,29 @@ void ForestRebuild::DownloadSlot() {
           return FinishRebuild(
               Error{wire::STALE_EPOCH, "another forest replica is committing epochs"});
         }
-        ReadSlotUpdates(service_.log(), lifetime_, slot_, header->version,
-                        bounds_.last_epoch_version,
-                        std::bind_front(&ForestRebuild::MergeSlot, this));
+        ReadUpdates(header->version);
       });
 }
 
-void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
-  if (!updates) return FinishRebuild(updates.error());
+void ForestRebuild::ReadUpdates(Version after_version) {
+  const auto replay = std::make_shared<SlotReplay>(service_.runtime(),
+                                                   GetCheckpointMarginBytes(service_.options()));
+  replay->ReadUpdates(service_.log(), lifetime_, slot_, after_version, bounds_.last_epoch_version,
+                      std::bind_front(&ForestRebuild::MergeSlot, this, replay));
+}
+
+void ForestRebuild::MergeSlot(const std::shared_ptr<SlotReplay>& replay,
+                              const Result<std::monostate>& result) {
+  if (!result) return FinishRebuild(result.error());
   const bool is_last_slot = slot_.index() + 1 == slot_.count();
   RunDiskTask<std::unique_ptr<Forest>>(
       service_.runtime(), wire::INTERNAL,
       [&files = service_.runtime().GetFileSystem(),
        name = GetSlotCheckpointName(service_.placement(), slot_), slot = slot_, builder = builder_,
-       updates = *updates, is_last_slot, has_checkpoint = !HasWholeLog(), bounds = bounds_] {
+       replay, is_last_slot, has_checkpoint = !HasWholeLog(), bounds = bounds_] {
         const auto reader = has_checkpoint ? CheckpointReader::Open(files, name) : nullptr;
         if (has_checkpoint && !reader) throw IoError(fmt::format("{} became obsolete", name));
-        ReplaySlot(reader.get(), slot, *updates, std::bind_front(&TreeBuilder::AddLinks, builder));
+        replay->ReplayLinks(reader.get(), slot, std::bind_front(&TreeBuilder::AddLinks, builder));
         if (has_checkpoint) files.RemoveFile(name);
         return is_last_slot ? builder->BuildForest(bounds.last_epoch + 1, bounds.last_epoch_version)
                             : nullptr;

@@ -27,7 +27,8 @@ class ForestRebuild {
 
   bool HasWholeLog() const { return bounds_.truncated_version == bounds_.base_version; }
   void DownloadSlot();
-  void MergeSlot(const Result<EncodedUpdates>& updates);
+  void ReadUpdates(Version after_version);
+  void MergeSlot(const std::shared_ptr<SlotReplay>& replay, const Result<std::monostate>& result);
   void CommitTourReset();
   void AwaitNextDelta();
   void FinishRebuild(Result<std::unique_ptr<Forest>> result);

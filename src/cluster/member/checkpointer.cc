@@ -387,7 +387,7 @@ void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
   report.set_checkpoint_epoch(claim_.epoch.value);
   report.set_checkpoint_bytes(std::max(estimated_bytes_, stored_bytes_));
   report.set_disk_bytes(stored_bytes_ + (is_writing_ ? written_bytes_->load() : 0));
-  report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0) +
+  report.set_progress_count(progress_count_ + (download_ ? download_->progress_count() : 0) +
                             (assembly_ ? assembly_->GetProgressCount() : 0));
   if (!wait_reason_.empty()) report.set_wait_reason(wait_reason_);
   if (failure_time_) report.set_stall_ms((service_.runtime().GetTime() - *failure_time_) / 1ms + 1);

@@ -19,7 +19,10 @@ SlotAssembly::SlotAssembly(ServiceContext& service, SourceSpeedTable& source_spe
     // With this suffix, the next start removes the copy after a crash.
     sources_.push_back(
         {source, name,
-         fmt::format("{}.{:016x}{}", name, service.runtime().GetRandom(), TemporaryFile::kSuffix)});
+         fmt::format("{}.{:016x}{}", name, service.runtime().GetRandom(), TemporaryFile::kSuffix),
+         CheckpointHeader(),
+         std::make_shared<SlotReplay>(service.runtime(),
+                                      GetCheckpointMarginBytes(service.options()))});
   }
   DownloadSource(0);
 }
@@ -38,13 +41,15 @@ SlotAssembly::~SlotAssembly() {
 }
 
 uint64_t SlotAssembly::GetProgressCount() const {
-  return *progress_count_ + (download_ ? download_->written_chunk_count() : 0);
+  uint64_t progress_count = progress_count_ + (download_ ? download_->progress_count() : 0);
+  for (const Source& source : sources_) progress_count += source.replay->progress_count();
+  return progress_count;
 }
 
 void SlotAssembly::DownloadSource(size_t index) {
   if (index == sources_.size()) return ReadUpdates(0);
   const Source& source = sources_[index];
-  *progress_count_ = GetProgressCount();
+  if (download_) progress_count_ += download_->progress_count();
   download_ = std::make_unique<CheckpointDownload>(
       service_.rpc(), source_speeds_,
       GetAddresses(FindSlotReplicas(service_.placement(), source.slot), ServiceKind::kShard),
@@ -63,13 +68,11 @@ void SlotAssembly::ReadUpdates(size_t index) {
   if (index == sources_.size()) return WriteFile();
   const Source& source = sources_[index];
   const Slot smaller_slot = source.slot.count() > slot_.count() ? source.slot : slot_;
-  ReadSlotUpdates(service_.log(), lifetime_, smaller_slot, source.header.version, header_.version,
-                  [this, index](const Result<EncodedUpdates>& updates) {
-                    if (!updates) return FinishAssembly(updates.error());
-                    ++*progress_count_;
-                    sources_[index].updates = *updates;
-                    ReadUpdates(index + 1);
-                  });
+  source.replay->ReadUpdates(service_.log(), lifetime_, smaller_slot, source.header.version,
+                             header_.version, [this, index](const Result<std::monostate>& result) {
+                               if (!result) return FinishAssembly(result.error());
+                               ReadUpdates(index + 1);
+                             });
 }
 
 void SlotAssembly::WriteFile() {
@@ -79,8 +82,8 @@ void SlotAssembly::WriteFile() {
   FileSystem& files = service_.runtime().GetFileSystem();
   auto write_blocks = [&files, &context = service_.node_context(), slot = slot_, sources = sources_,
                        block_size = service_.options().links_per_checkpoint_block,
-                       margin_bytes = GetCheckpointMarginBytes(service_.options()),
-                       progress_count = progress_count_](const BlockSink& sink) {
+                       margin_bytes =
+                           GetCheckpointMarginBytes(service_.options())](const BlockSink& sink) {
     std::vector<Link> block;
     for (const Source& source : sources) {
       std::shared_ptr<File> file = files.OpenFile(source.copy_name);
@@ -97,8 +100,7 @@ void SlotAssembly::WriteFile() {
         throw IoError(fmt::format("slot {} needs {} bytes, and {} are free", slot, required_bytes,
                                   free_bytes));
       }
-      ReplaySlot(&reader, source.slot, *source.updates, [&](std::span<const Link> links) {
-        ++*progress_count;
+      source.replay->ReplayLinks(&reader, source.slot, [&](std::span<const Link> links) {
         for (const Link& link : links) {
           if (!slot.ContainsLink(link.id) || !source.slot.ContainsLink(link.id)) continue;
           block.push_back(link);

@@ -6,8 +6,6 @@
 // The files have different versions, so each is advanced to the highest with the log's updates.
 #pragma once
 
-#include <atomic>
-
 #include "cluster/topology/service_context.h"
 #include "io/checkpoint_transfer.h"
 #include "log/slot_replay.h"
@@ -17,12 +15,12 @@ namespace spantree {
 // Destroying it cancels it, also from within its callback.
 class SlotAssembly {
  public:
-  // The errors are those of CheckpointDownload and of ReadSlotUpdates.
+  // The errors are those of CheckpointDownload and of SlotReplay.
   SlotAssembly(ServiceContext& service, SourceSpeedTable& source_speeds, Slot slot,
                const LogBounds& bounds, Callback<CheckpointHeader> callback);
   ~SlotAssembly();
 
-  // Changes with each chunk that is downloaded and each block that is read.
+  // Changes with each chunk that is downloaded, each reply of the log and each block that is read.
   uint64_t GetProgressCount() const;
 
  private:
@@ -31,7 +29,8 @@ class SlotAssembly {
     std::string name;
     std::string copy_name;
     CheckpointHeader header;
-    EncodedUpdates updates;  // Of the smaller of `slot` and `slot_`, from `header` to `header_`.
+    // Has the updates of the smaller of `slot` and `slot_`, from `header` to `header_`.
+    std::shared_ptr<SlotReplay> replay;
   };
 
   void DownloadSource(size_t index);
@@ -47,8 +46,7 @@ class SlotAssembly {
   std::vector<Source> sources_;
   CheckpointHeader header_;  // Of the source with the highest version.
   std::unique_ptr<CheckpointDownload> download_;
-  std::shared_ptr<std::atomic<uint64_t>> progress_count_ =
-      std::make_shared<std::atomic<uint64_t>>(0);
+  uint64_t progress_count_ = 0;  // Of the downloads before `download_`.
   Lifetime lifetime_;
 };
 

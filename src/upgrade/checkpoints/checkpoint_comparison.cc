@@ -42,15 +42,16 @@ CheckpointComparison::CheckpointComparison(ServiceContext& service, SourceSpeedT
 
 void CheckpointComparison::ComputeDigest(const std::string& file_name,
                                          const Callback<uint64_t>& callback) {
-  const auto sum_links = [this, file_name, callback](const Reader& reader,
-                                                     const Result<EncodedUpdates>& updates) {
-    if (!updates) return callback(updates.error());
+  const auto replay = std::make_shared<SlotReplay>(service_.runtime(), min_free_bytes_);
+  const auto sum_links = [this, file_name, callback, replay](const Reader& reader,
+                                                             const Result<std::monostate>& result) {
+    if (!result) return callback(result.error());
     RunDiskTask<uint64_t>(
         service_.runtime(), wire::INTERNAL,
         [&files = service_.runtime().GetFileSystem(), file_name, is_copy = file_name != name_,
-         reader, slot = slot_, updates = *updates] {
+         reader, slot = slot_, replay] {
           uint64_t digest = 0;
-          ReplaySlot(reader.get(), slot, *updates, [&](std::span<const Link> links) {
+          replay->ReplayLinks(reader.get(), slot, [&](std::span<const Link> links) {
             for (const Link& link : links) digest += ComputeChecksum(GetStructBytes(link));
           });
           if (is_copy) files.RemoveFile(file_name);
@@ -62,14 +63,14 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
       service_.runtime(), wire::INTERNAL,
       std::bind_front(OpenCheckpoint, std::ref(service_.runtime().GetFileSystem()), file_name,
                       name_),
-      lifetime_.Guard([this, file_name, callback, sum_links](const Result<Reader>& reader) {
+      lifetime_.Guard([this, file_name, callback, replay, sum_links](const Result<Reader>& reader) {
         if (!reader) return callback(reader.error());
         const Version version = (*reader)->header().version;
         if (version > bounds_.last_epoch_version) {
           return callback(Error{wire::STALE_EPOCH, "the checkpoint is beyond the last epoch"});
         }
-        ReadSlotUpdates(service_.log(), lifetime_, slot_, version, bounds_.last_epoch_version,
-                        std::bind_front(sum_links, *reader));
+        replay->ReadUpdates(service_.log(), lifetime_, slot_, version, bounds_.last_epoch_version,
+                            std::bind_front(sum_links, *reader));
       }));
 }
 
