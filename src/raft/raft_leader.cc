@@ -12,9 +12,9 @@ constexpr size_t kMaxRequestBytes = 1 << 20;
 // tolerate does not make it step down.
 constexpr int kQuorumTimeoutTicks = 7;
 
-bool CanSucceedLeader(const Progress& progress) {
-  return progress.is_active && progress.CanStoreEntries() && !progress.is_storage_degraded &&
-         !progress.IsReadStalled();
+// A stalled read does not keep a member from storing the entries of a successor.
+bool CanCommitWithoutLeader(const Progress& progress) {
+  return progress.is_active && progress.CanStoreEntries() && !progress.is_storage_degraded;
 }
 
 }  // namespace
@@ -82,7 +82,7 @@ bool Raft::MustYieldToFollowers() const {
   size_t successor_count = 0;
   for (const auto& [follower, progress] : followers_) {
     successor_count += IsVoter(GetMembers(), follower) && progress.IsResponsive() &&
-                       (progress.boot_nonce == 0 || CanSucceedLeader(progress));
+                       (progress.boot_nonce == 0 || CanCommitWithoutLeader(progress));
   }
   return successor_count >= GetQuorumSize();
 }
@@ -124,7 +124,8 @@ void Raft::CheckQuorum() {
   // Disks that are all slow have calls in progress at the same time, and a new leader would not
   // help.
   size_t idle_successor_count = 0;
-  std::optional<std::tuple<bool, LogIndex, NodeId>> best_successor;
+  std::optional<std::tuple<bool, bool, LogIndex, NodeId>> best_successor;
+  bool has_reading_successor = false;
   for (auto& [follower, progress] : followers_) {
     progress.silent_ticks = std::min(progress.silent_ticks + 1, kMaxBusyTicks);
     progress.read_stall_ticks = std::max(progress.read_stall_ticks - 1, 0);
@@ -133,19 +134,22 @@ void Raft::CheckQuorum() {
                          (config_.is_process_alive(follower) ? kMaxBusyTicks : kQuorumTimeoutTicks);
     live_count += is_live && MayBecomeActive(progress);
     blocked_count += is_live && MayBecomeActive(progress) && progress.AwaitsCorruptRecord();
-    if (!CanSucceedLeader(progress) || progress.AwaitsCorruptRecord()) continue;
+    if (!CanCommitWithoutLeader(progress) || progress.AwaitsCorruptRecord()) continue;
     ++successor_count;
     idle_successor_count += progress.match_index == progress.received_index;
     if (progress.is_stopping) continue;
-    best_successor = std::max(
-        best_successor, std::optional(std::tuple(is_live, progress.received_index, follower)));
+    has_reading_successor |= !progress.IsReadStalled();
+    best_successor =
+        std::max(best_successor, std::optional(std::tuple(is_live, !progress.IsReadStalled(),
+                                                          progress.received_index, follower)));
   }
   // Without a commit, no truncation can drop that record. A successor may have it intact.
-  const bool is_blocked = live_count - blocked_count < GetQuorumSize() && best_successor;
-  const bool must_step_down =
-      live_count < GetQuorumSize() || NeedsRecoveryElection() || is_blocked ||
-      (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
-      ((is_storage_stalled_ || is_read_stalled_) && idle_successor_count >= GetQuorumSize());
+  const bool is_blocked = live_count - blocked_count < GetQuorumSize() && has_reading_successor;
+  const bool is_stalled = is_storage_stalled_ || (is_read_stalled_ && has_reading_successor);
+  const bool must_step_down = live_count < GetQuorumSize() || NeedsRecoveryElection() ||
+                              is_blocked ||
+                              (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
+                              (is_stalled && idle_successor_count >= GetQuorumSize());
   if (!must_step_down) return;
   // The followers would take this member for a busy leader.
   if (best_successor) {

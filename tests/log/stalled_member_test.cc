@@ -150,6 +150,31 @@ TEST(StalledMemberTest, LeaderWhoseReadHangsYieldsToAMemberWhoseReadsComplete) {
   EXPECT_EQ(group.GetRaft(kD).term(), term + 1);
 }
 
+TEST(StalledMemberTest, LeaderWhoseWriteHangsYieldsAlthoughReadsOfItsFollowersHang) {
+  for (const std::set<NodeId>& hung_readers : {std::set{kB}, std::set{kC}, std::set{kB, kC}}) {
+    SCOPED_TRACE(fmt::format("hung_readers={}", fmt::join(hung_readers, ",")));
+    RaftGroup group = StartGroup(3);
+    const Term term = group.GetRaft(kA).term();
+    for (const NodeId node : hung_readers) group.GetRaft(node).SetReadStalled(true);
+    group.RunTicks({kA, kB, kC}, 2);
+    StallDisk(group, kA, {kA, kB, kC});
+    ExpectCommit(group, {kA, kB, kC});
+    const NodeId successor = hung_readers == std::set{kC} ? kB : kC;
+    EXPECT_TRUE(group.GetRaft(successor).IsLeader());
+    EXPECT_EQ(group.GetRaft(successor).term(), term + 1);
+  }
+}
+
+TEST(StalledMemberTest, LeaderStaysIfTheReadsOfAllMembersHang) {
+  RaftGroup group = StartGroup(3);
+  const Term term = group.GetRaft(kA).term();
+  for (const NodeId node : {kB, kC}) group.GetRaft(node).SetReadStalled(true);
+  group.RunTicks({kA, kB, kC}, 2);
+  group.GetRaft(kA).SetReadStalled(true);
+  ExpectCommit(group, {kA, kB, kC});
+  EXPECT_EQ(group.GetRaft(kA).term(), term);
+}
+
 // Release 0.2.0 reports a stalled read like a stalled write.
 TEST(StalledMemberTest, AdmissionSucceedsIfAMemberThatReportsAStallStoresEntries) {
   RaftGroup group = StartGroup(3);

@@ -2,16 +2,14 @@
 
 import pytest
 from fault_cluster import make_put, poll_until, wait_for_result
-from known_issues import check_promise, mark_known_issue
 from test_epoch_memory import BINARY_HEADERS, PUT, Workload, encode_updates
 from test_storing_majority import list_log_states
 
 UPDATE_COUNT = 100_000
 MAX_UNWRITTEN_BYTES = 128 << 20  # The leader refuses writes above this.
-KNOWN_ISSUE = mark_known_issue("a member with a hung read is missing from the successors' majority")
 
 
-@pytest.mark.parametrize("has_hung_read", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("has_hung_read", [False, True])
 def test_writes_continue_beside_a_hung_leader(make_cluster, tmp_path, has_hung_read):
     cluster = make_cluster(3, ["--checkpoint-interval", 1], uses_proxy=False)
     for node in cluster.members:
@@ -39,11 +37,6 @@ def test_writes_continue_beside_a_hung_leader(make_cluster, tmp_path, has_hung_r
         _, reply = cluster.send_request(follower, "/v1/updates", body, headers=BINARY_HEADERS)
         if "leader's disk" in str(reply) or cluster.find_leader(follower) != leader:
             break
-    is_served = poll_until(
+    assert poll_until(
         lambda: cluster.send_updates(follower, make_put(2, 2, 3, 1))[0] == 200, timeout_s=5
-    )
-    if not is_served:
-        # The two followers are a working majority.
-        cluster.kill_processes([leader])
-        cluster.put_link(follower, 2)
-    check_promise(is_served, f"leader={leader} refuses all writes: reply={reply}")
+    ), f"leader={leader} refuses all writes: reply={reply}"
