@@ -11,8 +11,9 @@ LogDisk::LogDisk(Runtime& runtime, const LogOptions& options, uint64_t cluster_i
     : runtime_(runtime),
       // Entries leave room for the snapshot that lets their segments be removed.
       reserved_bytes_(options.min_free_disk_bytes / 16),
-      store_(std::make_shared<SegmentStore>(runtime.GetFileSystem(), options.segment_bytes,
-                                            LogOwner{cluster_id, runtime.GetAddress().node})) {}
+      owner_{cluster_id, runtime.GetAddress().node},
+      store_(
+          std::make_shared<SegmentStore>(runtime.GetFileSystem(), options.segment_bytes, owner_)) {}
 
 void LogDisk::Recover(bool erases_log, std::function<void(StoredLog)> callback) {
   const auto log = std::make_shared<StoredLog>();
@@ -62,12 +63,6 @@ void LogDisk::CopyStoreState() {
   byte_count_ = store_->GetByteCount();
   first_segment_ = store_->GetFirstSegment();
   segment_list_ = store_->segment_list();
-}
-
-uint64_t LogDisk::GetClosedSegmentBytes(uint64_t number) const {
-  const auto& segments = segment_list_.segments;
-  const bool is_closed = !segments.empty() && number < segments.back().number;
-  return is_closed ? segment_list_.GetSegmentBytes(number) : 0;
 }
 
 // Only the lane of the appends removes names, since a later log can reuse the segment numbers.

@@ -26,8 +26,9 @@ class LogDisk {
   uint64_t byte_count() const { return byte_count_; }
   // As SegmentStore::GetFirstSegment after the last write.
   uint64_t first_segment() const { return first_segment_; }
-  // The length that a restart reads of the segment `number`, or 0 unless a later one follows it.
-  uint64_t GetClosedSegmentBytes(uint64_t number) const;
+  // What a restart reads, likewise.
+  const SegmentList& segment_list() const { return segment_list_; }
+  const LogOwner& owner() const { return owner_; }
 
  private:
   using FileList = std::vector<std::shared_ptr<File>>;
@@ -39,6 +40,7 @@ class LogDisk {
 
   Runtime& runtime_;
   const uint64_t reserved_bytes_;
+  const LogOwner owner_;
   const std::shared_ptr<SegmentStore> store_;  // Used on Lane::kUrgentDisk only.
   bool is_writing_ = false;
   uint64_t byte_count_ = 0;

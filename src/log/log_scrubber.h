@@ -1,4 +1,5 @@
-// Verifies a log member's files in the background, and remembers the damage until it is removed.
+// Verifies in the background every byte of a log member's files that a restart reads, and remembers
+// the damage until it is removed.
 //
 // The metadata (the files term, snapshot and end) is also in memory, so the member rewrites it. A
 // record is only on disk: a repair from the leader replaces it, or a compaction removes its
@@ -23,12 +24,14 @@ class LogScrubber {
   void HandleFirstSegment(uint64_t number);
 
   const LogDamage& damage() const { return damage_; }
-  // Returns the last retained entry that is stored in or before a corrupt segment, or 0.
+  // Returns the lowest index through which a compaction removes all corrupt segments, or 0.
   LogIndex FindLastCorruptIndex() const;
 
  private:
   void StartScrubber();
   Scrubber::Step CreateStep();
+  Scrubber::Step CreateMetadataStep() const;
+  uint64_t ChooseStepEnd(const LogSegment& segment, uint64_t start_offset) const;
   void HandleCorruption(const std::string& cause);
   void RecordCorruptSegment(uint64_t number, std::string_view cause);
 
@@ -37,8 +40,8 @@ class LogScrubber {
   const LogDisk& disk_;
   const std::function<bool()> is_active_;
   const Duration pass_interval_;
-  LogIndex last_step_index_ = 0;  // Of the last entry of the last step; 0 between passes.
-  uint64_t last_step_segment_ = 0;
+  EntryLocation step_start_;  // Of the last step; in segment 0 if that has verified the metadata.
+  EntryLocation next_start_;
   LogDamage damage_;
   std::optional<Scrubber> scrubber_;
 };

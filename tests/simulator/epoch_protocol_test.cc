@@ -340,15 +340,16 @@ TEST(StreamedWriteTest, GatewayOfAFollowerSendsOneCopyAndReceivesNone) {
   uint64_t received_bytes = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
     const wire::LogMessage& message = envelope.message.log();
+    // Only the write is to be streamed.
+    const bool is_of_delta = envelope.sender.service == ServiceKind::kForest &&
+                             (message.has_chunk() || message.proposal().has_delta());
+    if (is_of_delta) return Verdict::kDrop;
     if (message.proposal().has_write()) write_bytes += message.proposal().reference().byte_count();
     if (envelope.sender.node != envelope.destination.node) {
       if (envelope.sender.node == follower) sent_bytes += message.chunk().content().size();
       if (envelope.destination.node == follower) received_bytes += message.chunk().content().size();
     }
-    // Only the write is to be streamed.
-    const bool is_of_delta = envelope.sender.service == ServiceKind::kForest &&
-                             (message.has_chunk() || message.proposal().has_delta());
-    return is_of_delta ? Verdict::kDrop : Verdict::kDeliver;
+    return Verdict::kDeliver;
   });
   scenario.StartWrites(follower, 5);
   scenario.world().RunFor(200ms);

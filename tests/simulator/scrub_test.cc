@@ -79,6 +79,81 @@ TEST(ScrubTest, LogMemberRepairsTheLastSyncMarkerOfAClosedSegment) {
   scenario.client().history().CheckNothingLost();
 }
 
+TEST(ScrubTest, LogMemberRepairsAClosedSegmentThatHasGrownOrIsAnotherMembers) {
+  for (const bool is_foreign : {false, true}) {
+    Scenario scenario(SetLogMemberCount(MakeScenarioConfig(ChooseRoles(4)), 3));
+    // The claim of the stopped node retains the following entries.
+    scenario.GetMachine(3).Crash();
+    scenario.CommitRandomRequests(50);
+    scenario.world().RunFor(2s);
+    const auto files = scenario.GetMachine(1).disk().OpenDirectory(ServiceKind::kLog);
+    const uint64_t number = ListSegmentNumbers(*files).at(1);
+    const auto file = files->OpenFile(GetSegmentName(number));
+    const Entry marker = *FindLastSyncMarker(file->Read(0, file->GetSize()), number);
+    SegmentOrigin origin = *DecodeSegmentOrigin(marker.header);
+    origin.owner.node = 2;
+    if (is_foreign) {
+      file->Write(marker.location.offset,
+                  EncodeSyncMarker(marker.header.GetPosition(), marker.location, origin));
+    } else {
+      file->Write(file->GetSize(), "trailing bytes");
+    }
+    file->Sync();
+    ASSERT_FALSE(AreFilesIntact(scenario, {1, ServiceKind::kLog}));
+    scenario.world().RunFor(6s);
+    EXPECT_TRUE(AreFilesIntact(scenario, {1, ServiceKind::kLog})) << "is_foreign=" << is_foreign;
+  }
+}
+
+TEST(ScrubTest, LogMemberRepairsASegmentThatHasOnlyReplacedEntries) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 2));
+  config.options.log.segment_bytes = 1;
+  Scenario scenario(config);
+  // The claim of the stopped node retains the following entries.
+  scenario.GetMachine(5).Crash();
+  const NodeId leader = scenario.monitor().status().leader;
+  const auto files = scenario.GetMachine(leader).disk().OpenDirectory(ServiceKind::kLog);
+  const auto is_entry_of_leader = [leader](const Envelope& envelope) {
+    return envelope.sender.node == leader &&
+           !envelope.message.log().raft().append_request().entries().empty();
+  };
+  bool has_sent_entry = false;
+  scenario.world().network().SetFilter([&](const Envelope& envelope) {
+    has_sent_entry |= is_entry_of_leader(envelope);
+    return is_entry_of_leader(envelope) ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.StartWrites(leader, 1);
+  scenario.world().RunFor(100ms);
+  ASSERT_TRUE(has_sent_entry);
+  const std::string name = GetSegmentName(ListSegmentNumbers(*files).back());
+  scenario.GetMachine(leader).Crash();
+  scenario.world().network().SetFilter(nullptr);
+  scenario.world().RunFor(2s);
+  scenario.GetMachine(leader).Start();
+  scenario.world().RunFor(3s);
+  scenario.GetMachine(leader).disk().FlipBit(ServiceKind::kLog, name, kFileHeaderBytes + 20);
+  ASSERT_FALSE(AreFilesIntact(scenario, {leader, ServiceKind::kLog}));
+  scenario.world().RunFor(6s);
+  EXPECT_TRUE(AreFilesIntact(scenario, {leader, ServiceKind::kLog}));
+}
+
+TEST(ScrubTest, IdleNodeRewritesItsMembershipAndHistory) {
+  Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  scenario.world().RunFor(5s);
+  Disk& disk = scenario.GetMachine(1).disk();
+  const auto files = disk.OpenDirectory(ServiceKind::kGateway);
+  for (const char* name : {"membership", "membership-copy", "history"}) {
+    disk.FlipBit(ServiceKind::kGateway, name, files->OpenFile(name)->GetSize() - 1);
+    ASSERT_FALSE(AreFilesIntact(scenario, {1, ServiceKind::kGateway})) << name;
+    scenario.world().RunFor(3s);
+    ASSERT_TRUE(AreFilesIntact(scenario, {1, ServiceKind::kGateway})) << name;
+    files->RemoveFile(name);
+    scenario.world().RunFor(3s);
+    ASSERT_TRUE(files->OpenFile(name)) << name;
+  }
+}
+
 TEST(ScrubTest, LogMemberRestoresADeletedTermOrSnapshotFile) {
   for (const char* name : {kTermFileName, kSnapshotFileName}) {
     Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));

@@ -48,6 +48,12 @@ std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char
   }
 }
 
+void VerifyFile(FileSystem& file_system, const char* name) {
+  const std::shared_ptr<File> file = file_system.OpenFile(name);
+  if (!file) throw CorruptionError(fmt::format("{} is missing", name));
+  for (CheckpointReader reader(file, name); reader.ReadBlock();) continue;
+}
+
 }  // namespace
 
 std::optional<Membership> ReadMembership(FileSystem& file_system) {
@@ -88,6 +94,12 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
     }
   }
 }
+
+void VerifyMembershipFiles(FileSystem& file_system) {
+  for (const char* name : kMembershipFileNames) VerifyFile(file_system, name);
+}
+
+void VerifyHistoryFile(FileSystem& file_system) { VerifyFile(file_system, kHistoryFileName); }
 
 void WriteMembership(FileSystem& file_system, const Membership& membership) {
   RemoveIncompleteCheckpoints(file_system);

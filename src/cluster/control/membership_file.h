@@ -28,6 +28,9 @@ struct Membership {
 std::optional<Membership> ReadMembership(FileSystem& file_system);
 // Merges the history of each intact checkpoint file in a service's directory into `membership`.
 void MergeStoredHistories(FileSystem& file_system, Membership& membership);
+// They throw IoError unless a start can read both copies of the membership, or the history.
+void VerifyMembershipFiles(FileSystem& file_system);
+void VerifyHistoryFile(FileSystem& file_system);
 
 // Atomic and durable. They throw IoError.
 void WriteMembership(FileSystem& file_system, const Membership& membership);

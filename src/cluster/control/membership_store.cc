@@ -13,6 +13,30 @@ constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
+MembershipStore::MembershipStore(ServiceContext& service, NodeContext& context)
+    : service_(service), context_(context) {
+  StartScrubber();
+}
+
+void MembershipStore::StartScrubber() {
+  const auto create_step = [this]() -> Scrubber::Step {
+    return [&files = service_.runtime().GetFileSystem(), has_map = HasStoredMap(),
+            has_history = has_history_file_] {
+      if (has_map) VerifyMembershipFiles(files);
+      if (has_history) VerifyHistoryFile(files);
+      return std::nullopt;
+    };
+  };
+  const auto handle_corruption = [this](const std::string& cause) {
+    LogWarning(service_.runtime(), "the scrub found in gateway/ that {}; rewriting it from memory",
+               cause);
+    has_corrupt_file_ = true;
+    StartScrubber();
+  };
+  scrubber_.emplace(service_.runtime(), context_.options.checkpoint_interval, create_step,
+                    handle_corruption);
+}
+
 void MembershipStore::StoreChanges() {
   StoreOutages();
   if (is_storing_) return;
@@ -21,22 +45,29 @@ void MembershipStore::StoreChanges() {
   const uint64_t reset_count = witness.reset_count();
   const wire::History history = witness.GetHistory();
   const bool has_new_map = placement != stored_placement_;
-  if (!has_new_map && history.SerializeAsString() == stored_history_.SerializeAsString()) return;
+  // After a failed rewrite, the next pass finds the damage again.
+  const bool rewrites_files = std::exchange(has_corrupt_file_, false);
+  if (!has_new_map && !rewrites_files &&
+      history.SerializeAsString() == stored_history_.SerializeAsString()) {
+    return;
+  }
 
   is_storing_ = true;
   const bool is_restored_copy = context_.is_restored_copy && !placement;
-  const bool confirms_copy = context_.is_restored_copy && placement && !stored_placement_;
+  const bool writes_map = placement && (has_new_map || rewrites_files);
+  // The first write of a boot replaces a history file that is damaged, or marks a copy.
+  const bool writes_history = !has_new_map || !stored_placement_ || rewrites_files;
   RunDiskTask<std::monostate>(
       service_.runtime(), wire::DISK_FULL,
       [=, &files = service_.runtime().GetFileSystem(), node = service_.node(),
        first_release_revision = context_.witness.first_release().GetMapRevision()] {
-        if (has_new_map) {
+        if (writes_map) {
           WriteMembership(files, {.node = node,
                                   .placement = *placement,
                                   .history = history,
                                   .first_release_revision = first_release_revision});
         }
-        if (!has_new_map || confirms_copy) WriteHistoryFile(files, history, is_restored_copy);
+        if (writes_history) WriteHistoryFile(files, history, is_restored_copy);
         return std::monostate();
       },
       [=, this](const Result<std::monostate>& result) {
@@ -45,6 +76,7 @@ void MembershipStore::StoreChanges() {
         if (!result) return LogWriteFailure(result.error());
         stored_placement_ = placement;
         stored_history_ = history;
+        has_history_file_ |= writes_history;
         stored_reset_count_ = reset_count;
         if (has_new_map && !FindNode(*placement, service_.node())) ConfirmRemoval();
       });

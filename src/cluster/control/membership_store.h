@@ -1,5 +1,5 @@
 // Stores the node's cluster map, the history of its Witness and the outages, on the gateway's
-// thread.
+// thread. It rewrites the files of the map and the history if its scrub finds them corrupt.
 //
 // A node that has started with an empty directory has its id and map from a seed, whose disk may be
 // old. It stores them only once a leader has confirmed them, so a membership file implies a
@@ -7,13 +7,13 @@
 #pragma once
 
 #include "cluster/topology/service_context.h"
+#include "io/scrubber.h"
 
 namespace spantree {
 
 class MembershipStore {
  public:
-  MembershipStore(ServiceContext& service, NodeContext& context)
-      : service_(service), context_(context) {}
+  MembershipStore(ServiceContext& service, NodeContext& context);
 
   // Call it periodically. A failed write is repeated by the next call.
   void StoreChanges();
@@ -32,6 +32,7 @@ class MembershipStore {
  private:
   enum class Confirmation : uint8_t { kNotStarted, kReadingBounds, kAwaitingMap };
 
+  void StartScrubber();
   void StoreOutages();
   void ConfirmRemoval();
   void LogWriteFailure(const Error& error);
@@ -43,6 +44,8 @@ class MembershipStore {
   std::shared_ptr<const wire::Placement> stored_placement_;
   wire::History stored_history_;
   uint64_t stored_reset_count_ = 0;
+  bool has_history_file_ = false;  // This boot has written it.
+  bool has_corrupt_file_ = false;  // And no rewrite has started since.
   bool is_storing_ = false;
   bool has_failed_state_write_ = false;
   bool is_confirming_removal_ = false;
@@ -50,6 +53,7 @@ class MembershipStore {
   bool is_storing_outages_ = false;
   bool has_failed_outage_write_ = false;
   TimePoint next_warning_time_;
+  std::optional<Scrubber> scrubber_;
 };
 
 }  // namespace spantree
