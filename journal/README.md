@@ -272,6 +272,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-failback-reuses-stale-slot](bug-failback-reuses-stale-slot.md): After a failback the connector used the former primary's old slot
 - [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
+- [bug-finalization-side-effects](bug-finalization-side-effects.md): A leftover file finalized an upgrade, and a finalization froze a node
 - [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life
 - [bug-force-elects-other-history](bug-force-elects-other-history.md): A forced recovery elected the log of the other history
 - [bug-force-flag-acts-twice-in-one-boot](bug-force-flag-acts-twice-in-one-boot.md): `--force-log-recovery` acted twice in one boot
@@ -305,6 +306,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-host-lookup-ends-early](bug-host-lookup-ends-early.md): A node divided by zero while it resolved a peer's name
 - [bug-host-name-reads-as-time](bug-host-name-reads-as-time.md): A backup to `nas01:30` wrote a local directory
 - [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
+- [bug-hung-leader-stays-beside-hung-read](bug-hung-leader-stays-beside-hung-read.md): A leader whose write hung stayed if a read hung on a follower
 - [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
 - [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
 - [bug-ids-rounded-by-printf](bug-ids-rounded-by-printf.md): Ids that `%g` had rounded were merged

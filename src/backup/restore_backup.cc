@@ -11,9 +11,9 @@
 namespace spantree {
 namespace {
 
-// The backup may hold data that earlier protocol versions cannot represent.
+// The backup may hold data that earlier protocol versions cannot represent. The call throws if this
+// program lacks the cluster's version, which must be known before the restore blocks the cluster.
 void CheckTargetProtocol(BackupClient& client, uint32_t backup_version) {
-  if (backup_version <= client.protocol_version()) return;
   wire::BackupRequest request;
   request.mutable_layout();
   request.set_accepts_sources(true);

@@ -127,11 +127,12 @@ void ShrinkRemovedFile(int descriptor, const path& directory, DiskCallTimer& tim
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, path file_path, std::shared_ptr<DiskCallTimer> timer,
-            InodeIdentity directory_identity = {})
+            InodeIdentity directory_identity = {}, WriteBarrier write_barrier = nullptr)
       : descriptor_(descriptor),
         path_(std::move(file_path)),
         timer_(std::move(timer)),
-        directory_identity_(directory_identity) {}
+        directory_identity_(directory_identity),
+        write_barrier_(std::move(write_barrier)) {}
   ~PosixFile() override { ShrinkRemovedFile(descriptor_.get(), path_.parent_path(), *timer_); }
 
   std::string Read(uint64_t offset, size_t byte_count) override {
@@ -152,6 +153,7 @@ class PosixFile final : public File {
 
   void Write(uint64_t offset, std::string_view bytes) override {
     const DiskCallTimer::Call call(*timer_);
+    if (write_barrier_) write_barrier_();
     write_offset_ = offset;
     while (!bytes.empty()) {
       const ssize_t written_bytes =
@@ -200,24 +202,28 @@ class PosixFile final : public File {
   path path_;
   std::shared_ptr<DiskCallTimer> timer_;
   InodeIdentity directory_identity_;
+  const WriteBarrier write_barrier_;
   std::atomic<uint64_t> write_offset_ = 0;   // Where the last write began.
   std::atomic<uint64_t> synced_offset_ = 0;  // `write_offset_` at the last Sync.
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(path directory)
-      : directory_(std::move(directory)), descriptor_(OpenDirectory(directory_)) {}
+  PosixFileSystem(path directory, WriteBarrier write_barrier)
+      : directory_(std::move(directory)),
+        descriptor_(OpenDirectory(directory_)),
+        write_barrier_(std::move(write_barrier)) {}
 
   std::shared_ptr<File> CreateFile(const std::string& name) override {
     // O_TRUNC would destroy the contents for those who have the previous file open.
     RemoveFile(name);
     const DiskCallTimer::Call call(*timer_);
+    if (write_barrier_) write_barrier_();
     const path file_path = GetPath(name);
     const int descriptor =
         openat(descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
     return std::make_shared<PosixFile>(CheckResult(descriptor, "create", file_path), file_path,
-                                       timer_, identity_);
+                                       timer_, identity_, write_barrier_);
   }
 
   std::shared_ptr<File> OpenFile(const std::string& name) override {
@@ -226,7 +232,7 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = openat(descriptor_.get(), name.c_str(), O_RDWR | O_CLOEXEC);
     if (descriptor < 0 && errno == ENOENT) return nullptr;
     return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path,
-                                       timer_, identity_);
+                                       timer_, identity_, write_barrier_);
   }
 
   void RenameFile(const std::string& from, const std::string& to) override {
@@ -283,16 +289,17 @@ class PosixFileSystem final : public FileSystem {
 
   path directory_;
   FileDescriptor descriptor_;
+  const WriteBarrier write_barrier_;
   const InodeIdentity identity_ = GetInodeIdentity(descriptor_.get(), directory_);
   const std::shared_ptr<DiskCallTimer> timer_ = std::make_shared<DiskCallTimer>();
 };
 
 }  // namespace
 
-std::unique_ptr<FileSystem> OpenPosixFileSystem(const path& directory) {
+std::unique_ptr<FileSystem> OpenPosixFileSystem(const path& directory, WriteBarrier write_barrier) {
   const path absolute_directory = std::filesystem::absolute(directory);
   CreateDirectories(absolute_directory);
-  return std::make_unique<PosixFileSystem>(absolute_directory);
+  return std::make_unique<PosixFileSystem>(absolute_directory, std::move(write_barrier));
 }
 
 void SyncDirectoryPath(const path& directory) {

@@ -35,12 +35,21 @@ void CheckProtocolSupport(std::string_view subject, uint32_t version, ProtocolRa
 }
 
 void ProtocolState::RaiseVersion(uint32_t version) {
-  if (version <= active_version_) return;
+  uint32_t previous_version = active_version_;
+  if (version <= previous_version) return;
   CheckProtocolSupport("the cluster", version, supported_);
+  while (previous_version < version &&
+         !active_version_.compare_exchange_weak(previous_version, version)) {
+  }
+}
+
+void ProtocolState::StoreVersion() {
+  const uint32_t version = active_version_;
+  if (version <= stored_version_) return;
   const std::lock_guard lock(store_mutex_);
-  if (version <= active_version_) return;
+  if (version <= stored_version_) return;
   store_version_(version);
-  active_version_ = version;
+  stored_version_ = version;
 }
 
 void ProtocolState::RecordMismatch(std::string_view peer, ProtocolRange peer_range,

@@ -1,9 +1,9 @@
 // A protocol version stands for a set of peer messages and file formats. A program supports a range
 // of them, and a cluster has one active version, which never decreases.
 //
-// A node stores the active version in its data directory before it uses it, and before it handles a
-// message from a node that uses it. So neither a directory nor a service ever gets data of a
-// version that its program lacks.
+// A node exits before it handles a message of a version that its program lacks. It stores the
+// active version in its data directory before its next write to any other file. So neither a
+// service nor a directory ever gets data of a version that its program lacks.
 #pragma once
 
 #include <atomic>
@@ -54,14 +54,18 @@ class ProtocolState {
       VersionStore store_version = [](uint32_t) {})
       : supported_(supported),
         store_version_(std::move(store_version)),
-        active_version_(stored_version) {}
+        active_version_(stored_version),
+        stored_version_(stored_version) {}
 
   ProtocolRange supported() const { return supported_; }
   // A message or file format of version N may be produced only if this is at least N.
   uint32_t active_version() const { return active_version_; }
-  // The cluster has activated `version`. Blocks once per upgrade, to store it. Throws, which ends
-  // the node, if the store fails or the program does not support `version`.
+  // The cluster has activated `version`. Never blocks. Throws InputError, which ends the node, if
+  // the program does not support `version`.
   void RaiseVersion(uint32_t version);
+  // Call it before each write to a file. Blocks once per upgrade, until the active version is
+  // durable. Throws IoError, and the next call then tries again.
+  void StoreVersion();
 
   // A connection of `peer`, which supports `peer_range`, has been refused.
   void RecordMismatch(std::string_view peer, ProtocolRange peer_range,
@@ -73,7 +77,8 @@ class ProtocolState {
   const ProtocolRange supported_;
   const VersionStore store_version_;
   std::mutex store_mutex_;
-  std::atomic<uint32_t> active_version_;  // Written under `store_mutex_`.
+  std::atomic<uint32_t> active_version_;
+  std::atomic<uint32_t> stored_version_;  // Written under `store_mutex_`.
   mutable std::mutex mismatch_mutex_;
   std::string mismatch_;
   Clock::time_point mismatch_expiry_time_;

@@ -32,7 +32,9 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
       boot_id_(random_engine_()),
       file_system_(std::ranges::count(kServiceKinds, kind) == 0
                        ? nullptr
-                       : OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
+                       : OpenPosixFileSystem(
+                             options.data_directory / GetServiceName(kind),
+                             std::bind_front(&ProtocolState::StoreVersion, options.protocol))),
       lanes_{CreateLane(kind, "urgent"),
              CreateLane(kind, "bulk"),
              CreateLane(kind, "compute", /*is_background=*/true),

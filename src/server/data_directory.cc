@@ -74,7 +74,9 @@ void WriteIdentityFile(const std::filesystem::path& directory, const NodeIdentit
 // The map has the version too, in case that the identity is damaged.
 uint32_t FindProtocolVersion(const std::filesystem::path& directory,
                              const std::optional<IdentityFile>& file) {
-  uint32_t version = file ? file->identity.protocol_version : kFirstNegotiatedProtocol;
+  // An identity without other files may be left from an earlier cluster, and protects nothing.
+  uint32_t version = file && HasClusterData(directory) ? file->identity.protocol_version
+                                                       : kFirstNegotiatedProtocol;
   const std::optional<Membership> membership = ReadStoredMembership(directory);
   if (membership) version = std::max(version, GetProtocolVersion(membership->placement));
   // The directory of a node that has not joined suits every program.
@@ -85,6 +87,15 @@ uint32_t FindProtocolVersion(const std::filesystem::path& directory,
 }
 
 }  // namespace
+
+bool HasClusterData(const std::filesystem::path& data_directory) {
+  return std::ranges::any_of(kServiceKinds, [&](ServiceKind kind) {
+    const std::filesystem::path directory = data_directory / GetServiceName(kind);
+    // A node that has not joined has only the gateway's directory.
+    return std::filesystem::exists(directory) &&
+           (kind != ServiceKind::kGateway || ReadMembership(*OpenPosixFileSystem(directory)));
+  });
+}
 
 uint32_t ReadProtocolVersion(const std::filesystem::path& directory) {
   return FindProtocolVersion(directory, ReadIdentityFile(directory));
@@ -105,7 +116,7 @@ void VerifyIdentity(const std::filesystem::path& directory, NodeIdentity identit
     ThrowMismatch(directory, kAddressPrefix, *address, identity.address);
   }
   if (!file || !file->has_current_format ||
-      file->identity.protocol_version < identity.protocol_version) {
+      file->identity.protocol_version != identity.protocol_version) {
     WriteIdentityFile(directory, identity);
   }
 }

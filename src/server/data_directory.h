@@ -16,6 +16,9 @@ struct NodeIdentity {
   uint32_t protocol_version = kFirstNegotiatedProtocol;
 };
 
+// True if a member of a cluster has stored its map or run its services in `data_directory`.
+bool HasClusterData(const std::filesystem::path& data_directory);
+
 // The protocol version of the files in `directory`. Throws InputError if this program does not
 // support it.
 uint32_t ReadProtocolVersion(const std::filesystem::path& directory);

@@ -74,6 +74,7 @@ void CheckDataDirectory(const path& directory, const wire::RecoveryPlan& plan) {
 }
 
 ApplyResult RecoverDataDirectory(const path& directory, const wire::RecoveryPlan& plan) {
+  CheckProtocolSupport("the plan", GetProtocolVersion(plan.placement()));
   const FileDescriptor lock = LockMemberDirectory(directory);
   const auto prepare_directory = [&] {
     // An earlier release would ignore an interrupted recovery.

@@ -6,6 +6,7 @@
 #include "http/http_server.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
+#include "server/data_directory.h"
 #include "server/joining_api.h"
 
 namespace spantree {
@@ -14,15 +15,6 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
 }  // namespace
-
-bool HasClusterData(const std::filesystem::path& data_directory) {
-  return std::ranges::any_of(kServiceKinds, [&](ServiceKind kind) {
-    const std::filesystem::path directory = data_directory / GetServiceName(kind);
-    // A node that has not joined has only the gateway's directory.
-    return std::filesystem::exists(directory) &&
-           (kind != ServiceKind::kGateway || ReadMembership(*OpenPosixFileSystem(directory)));
-  });
-}
 
 Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& http_options,
                           wire::JoinRequest identity, Duration founding_delay,
@@ -38,6 +30,18 @@ Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& h
         "cluster, use another directory",
         options.data_directory.native(), FormatAddress(identity.node().address())));
   }
+  // The directory's version would spread to a cluster that has not activated it, so the seeds must
+  // refuse this node like a program that lacks their version.
+  const uint32_t stored_version = options.protocol->active_version();
+  const bool is_version_limited = stored_version > identity.node().min_protocol_version();
+  if (is_version_limited) identity.mutable_node()->set_min_protocol_version(stored_version);
+  const std::string version_hint =
+      is_version_limited
+          ? fmt::format(
+                ". Data directory {} has files of protocol version {}, and cannot join a "
+                "cluster with a lower one; use a new data directory for that",
+                options.data_directory.native(), stored_version)
+          : "";
 
   std::promise<Result<Membership>> promise;
   std::future<Result<Membership>> future = promise.get_future();
@@ -58,7 +62,7 @@ Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& h
       [](std::span<const Query>, ReadPoint) { return std::nullopt; });
   while (future.wait_for(kPollInterval) != std::future_status::ready) on_wait();
   Result<Membership> membership = future.get();
-  if (!membership) throw InputError(membership.error().message);
+  if (!membership) throw InputError(membership.error().message + version_hint);
   if (membership->is_confirmed) WriteMembership(*file_system, *membership);
   http_server.Drain(kPollInterval);
   return std::move(*membership);

@@ -26,7 +26,4 @@ class RemovedError : public std::runtime_error {
 Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& http_options,
                           wire::JoinRequest identity, Duration founding_delay, const Task& on_wait);
 
-// True if a member of a cluster has stored its map or run its services in `data_directory`.
-bool HasClusterData(const std::filesystem::path& data_directory);
-
 }  // namespace spantree

@@ -152,25 +152,31 @@ TEST_F(FencedServiceTest, SupersededNodeRunsNoReplicasUntilItsGenerationIsReplac
   EXPECT_THAT(events.creations, ElementsAre(0, 2));
 }
 
-TEST_F(FencedServiceTest, ProtocolVersionOfAMessageIsStoredOnceAndBeforeAnyUse) {
+TEST_F(FencedServiceTest, ProtocolVersionOfAMessageIsActiveAtOnceAndStoredBeforeTheNextWrite) {
   StartService(/*holds_replicas=*/true);
   std::vector<uint32_t> stored_versions;
-  store_version = [&](uint32_t version) {
-    EXPECT_EQ(protocol.active_version(), 6);
-    EXPECT_EQ(events.messages.size(), 1);
-    stored_versions.push_back(version);
-  };
+  store_version = [&](uint32_t version) { stored_versions.push_back(version); };
+  protocol.StoreVersion();
   for (const uint32_t version : {0, 7, 7, 0}) DeliverStampedMessage(version);
-  EXPECT_THAT(stored_versions, ElementsAre(7));
   EXPECT_EQ(protocol.active_version(), 7);
   EXPECT_EQ(events.messages.size(), 4);
+  EXPECT_THAT(stored_versions, IsEmpty());
+  protocol.StoreVersion();
+  protocol.StoreVersion();
+  EXPECT_THAT(stored_versions, ElementsAre(7));
 }
 
-TEST_F(FencedServiceTest, MessageIsNotHandledIfItsProtocolVersionIsUnsupportedOrCannotBeStored) {
+TEST_F(FencedServiceTest, EveryWriteFailsWhileTheProtocolVersionCannotBeStored) {
+  StartService(/*holds_replicas=*/true);
+  store_version = [](uint32_t) { throw IoError("the disk is full"); };
+  DeliverStampedMessage(7);
+  EXPECT_THROW(protocol.StoreVersion(), IoError);
+  EXPECT_THROW(protocol.StoreVersion(), IoError);
+}
+
+TEST_F(FencedServiceTest, MessageIsNotHandledIfItsProtocolVersionIsUnsupported) {
   StartService(/*holds_replicas=*/true);
   EXPECT_THROW(DeliverStampedMessage(9), InputError);
-  store_version = [](uint32_t) { throw IoError("the disk is full"); };
-  EXPECT_THROW(DeliverStampedMessage(7), IoError);
   EXPECT_EQ(protocol.active_version(), 6);
   EXPECT_THAT(events.messages, IsEmpty());
 }

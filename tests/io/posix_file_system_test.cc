@@ -40,6 +40,21 @@ TEST_F(PosixFileSystemTest, OpenFileOutlivesItsReplacement) {
   EXPECT_EQ(original->Read(0, 100), "original");
 }
 
+TEST_F(PosixFileSystemTest, FailedWriteBarrierPreventsOnlyCreationsAndWrites) {
+  bool is_failing = false;
+  file_system = OpenPosixFileSystem(directory.path() / "guarded", [&] {
+    if (is_failing) throw IoError("the barrier has failed");
+  });
+  const auto file = file_system->CreateFile("file");
+  file->Write(0, "original");
+  is_failing = true;
+  EXPECT_THROW(file->Write(0, "changed"), IoError);
+  EXPECT_THROW(file_system->OpenFile("file")->Write(0, "changed"), IoError);
+  EXPECT_THROW(file_system->CreateFile("other"), IoError);
+  EXPECT_EQ(file->Read(0, 100), "original");
+  EXPECT_THAT(file_system->ListFiles(), ElementsAre("file"));
+}
+
 class LargeFileTest : public PosixFileSystemTest {
  protected:
   static constexpr uint64_t kFileBytes = 20 << 20;

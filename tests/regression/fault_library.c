@@ -121,13 +121,15 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
 }
 
 /* HANG_WRITE_FLAG_FILE: every write to a log segment blocks while that file exists.
+   HANG_WRITE_PATH: so does a write to a file whose path contains it, instead.
    TORN_WRITE_TEXT: SIGKILL after all but the last byte of a segment write that contains it. */
 ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
   const char* text = getenv("TORN_WRITE_TEXT");
   const int is_torn =
       text && has_path_part(descriptor, "/segment-") && memmem(buffer, size, text, strlen(text));
   const char* flag_file = getenv("HANG_WRITE_FLAG_FILE");
-  while (flag_file && has_path_part(descriptor, "/segment-") && access(flag_file, F_OK) == 0)
+  const char* hung_part = getenv("HANG_WRITE_PATH") ? getenv("HANG_WRITE_PATH") : "/segment-";
+  while (flag_file && has_path_part(descriptor, hung_part) && access(flag_file, F_OK) == 0)
     usleep(10000);
   if (is_mirrored_segment(descriptor) && (first_dirty_offset < 0 || offset < first_dirty_offset))
     first_dirty_offset = offset;

@@ -96,6 +96,7 @@ TEST_F(DataDirectoryTest, RewritesALostIdentityOnlyWithTheStoredAddress) {
 TEST_F(DataDirectoryTest, RefusesALaterProtocolVersionInTheIdentityOrInTheMap) {
   const uint32_t version = GetSupportedProtocols().max_version + 1;
   const std::string message = fmt::format("has protocol version {}, but this program", version);
+  std::filesystem::create_directory(directory.path() / "log");
   VerifyIdentity(directory.path(), {identity.cluster_name, identity.address, version});
   ChangeAddress(directory.path(), "host2:7000");
   ExpectRefusal({"east", "host2:7000"}, message);
@@ -106,6 +107,14 @@ TEST_F(DataDirectoryTest, RefusesALaterProtocolVersionInTheIdentityOrInTheMap) {
   WriteMembership(*OpenPosixFileSystem(directory.path() / "gateway"), membership);
   ExpectRefusal(identity, message);
   EXPECT_FALSE(std::filesystem::exists(directory.path() / "identity"));
+}
+
+TEST_F(DataDirectoryTest, ForgetsTheProtocolVersionOfAnIdentityWithoutOtherFiles) {
+  const uint32_t version = GetSupportedProtocols().max_version;
+  VerifyIdentity(directory.path(), {identity.cluster_name, identity.address, version});
+  VerifyIdentity(directory.path(), identity);
+  WriteMembership(*OpenPosixFileSystem(directory.path() / "gateway"), {});
+  EXPECT_EQ(ReadProtocolVersion(directory.path()), kFirstNegotiatedProtocol);
 }
 
 // A directory in place of a file makes its reads fail.
