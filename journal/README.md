@@ -208,6 +208,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-checker-proxies-cause-timeouts](bug-checker-proxies-cause-timeouts.md): The history checker's proxies caused the timeouts that it reported
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
 - [bug-clone-replaces-connector](bug-clone-replaces-connector.md): The connector of a physical clone replaced that of the original
+- [bug-close-notify-is-no-close](bug-close-notify-is-no-close.md): An abandoned write applied if its client had closed TLS by `close_notify`
 - [bug-closed-standard-input](bug-closed-standard-input.md): `import -` hung if its standard input was closed
 - [bug-closed-write-after-pause](bug-closed-write-after-pause.md): A write whose client had disconnected applied after its node was paused
 - [bug-closed-write-over-tls](bug-closed-write-over-tls.md): A large abandoned write still applied after a pause over TLS
@@ -520,6 +521,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-test-ports-overlap](bug-test-ports-overlap.md): Two clusters of one test could get the same ports
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-tls-burst-evicts-clients](bug-tls-burst-evicts-clients.md): A burst of clients with tokens was evicted
+- [bug-tls-limit-delays-health-checks](bug-tls-limit-delays-health-checks.md): The limit of anonymous TLS connections delayed health checks, and took repeated bursts for a flood
 - [bug-transfer-exit-before-redirects](bug-transfer-exit-before-redirects.md): A stopping leader exited before the last writes arrived
 - [bug-transfer-on-slow-disks](bug-transfer-on-slow-disks.md): A leadership transfer never completed under load on slow disks
 - [bug-transfer-to-stopping-node](bug-transfer-to-stopping-node.md): The leadership went to a node that was about to exit

@@ -7,6 +7,5 @@ with a test that is marked `xfail` and a control that passes.
 |---|---|---|---|---|
 | `test_concurrent_batches_to_one_slot.py` | 11 concurrent writes of 100,000 links of one slot took shard nodes of 104 MiB to 185 MiB | `MakeBudget` charges pending puts by the mean per slot | 138 MiB | Count pending puts by slot |
 | `test_full_shard_with_many_slots_refuses_batch.py` | A full shard node of 150 MiB with 4 primaries refuses 100,000 deletes | The floor for a batch covers the queued certificates of one primary | Accepts them | Include those of all primaries |
-| `test_tls_limit_delays_and_evicts.py` | At the limit of anonymous TLS connections, a health check waits 5 s, and bursts 3 s apart lose the clients above the limit | `ExtendBurst` measures the time since the limit was reached, not the age of the connection to close | Has no such limit | Close at once a connection that has completed a request or is older than 5 s |
 
 The leader that stayed beside a hung read [is fixed](bug-hung-leader-stays-beside-hung-read.md).

@@ -12,12 +12,28 @@ uint64_t AnonymousConnections::AddConnection(ClientKey client, Entry entry) {
   return last_id_;
 }
 
+std::optional<AnonymousConnections::Entry> AnonymousConnections::TakeConnection(ClientKey client,
+                                                                                uint64_t id) {
+  const auto position = entries_by_client_.find(client);
+  if (position == entries_by_client_.end()) return std::nullopt;
+  const auto node = position->second.extract(id);
+  if (!node) return std::nullopt;
+  --connection_count_;
+  served_clients_by_id_.erase(id);
+  if (position->second.empty()) entries_by_client_.erase(position);
+  return std::move(node.mapped());
+}
+
 void AnonymousConnections::RemoveConnection(ClientKey client, uint64_t id) {
   const std::scoped_lock lock(mutex_);
+  TakeConnection(client, id);
+}
+
+void AnonymousConnections::MarkServed(ClientKey client, uint64_t id) {
+  const std::scoped_lock lock(mutex_);
   const auto position = entries_by_client_.find(client);
-  if (position == entries_by_client_.end()) return;
-  connection_count_ -= position->second.erase(id);
-  if (position->second.empty()) entries_by_client_.erase(position);
+  if (position != entries_by_client_.end() && position->second.contains(id))
+    served_clients_by_id_.emplace(id, client);
 }
 
 size_t AnonymousConnections::GetConnectionCount() {
@@ -37,12 +53,14 @@ std::optional<AnonymousConnections::Entry> AnonymousConnections::TakeOldestConne
                             ? entries_by_client_.find(client)
                             : std::ranges::max_element(entries_by_client_, {}, get_priority);
   if (position == entries_by_client_.end()) return std::nullopt;
-  auto& entries = position->second;
-  Entry oldest = std::move(entries.begin()->second);
-  entries.erase(entries.begin());
-  --connection_count_;
-  if (entries.empty()) entries_by_client_.erase(position);
-  return oldest;
+  return TakeConnection(position->first, position->second.begin()->first);
+}
+
+std::optional<AnonymousConnections::Entry> AnonymousConnections::TakeServedConnection() {
+  const std::scoped_lock lock(mutex_);
+  if (served_clients_by_id_.empty()) return std::nullopt;
+  const auto [id, client] = *served_clients_by_id_.begin();
+  return TakeConnection(client, id);
 }
 
 }  // namespace spantree

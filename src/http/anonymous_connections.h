@@ -30,17 +30,25 @@ class AnonymousConnections {
   uint64_t AddConnection(ClientKey client, Entry entry);
   // Ignores a connection that has been taken.
   void RemoveConnection(ClientKey client, uint64_t id);
+  // Records that the connection has had a response. Ignores one that has been taken.
+  void MarkServed(ClientKey client, uint64_t id);
   size_t GetConnectionCount();
 
   // Removes and returns the oldest connection of `client`. For nullptr, the client is the one with
   // the most connections, so that a flood from other addresses cannot interrupt a TLS handshake.
   std::optional<Entry> TakeOldestConnection(ClientKey client);
+  // Removes and returns the oldest connection that has had a response.
+  std::optional<Entry> TakeServedConnection();
 
  private:
+  // Requires mutex_.
+  std::optional<Entry> TakeConnection(ClientKey client, uint64_t id);
+
   std::mutex mutex_;
   uint64_t last_id_ = 0;
   size_t connection_count_ = 0;
   std::map<ClientKey, std::map<uint64_t, Entry>> entries_by_client_;  // No inner map is empty.
+  std::map<uint64_t, ClientKey> served_clients_by_id_;
 };
 
 }  // namespace spantree

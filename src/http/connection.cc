@@ -246,6 +246,8 @@ Awaitable<> Connection::ServeRequests() {
   }
   while (is_open) {
     is_open = co_await ServeRequest();
+    if (anonymous_id_ != 0)
+      context_.anonymous_connections.MarkServed(client_gauges_.get(), anonymous_id_);
     body_reservation_.reset();
     result_reservation_.reset();
     memory_reservation_.reset();

@@ -64,6 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                               std::optional<size_t> content_length = std::nullopt);
   Awaitable<bool> WriteChunk(std::string_view data);
   Awaitable<> FinishStream();
+  // False once the peer has closed or half-closed the connection, also by close_notify.
   bool IsPeerConnected();
   // For any thread, and the current write. Nobody waits once the peer has disconnected or `owner`
   // has expired, which must precede the destruction of this connection.
@@ -142,6 +143,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
   // A pipelined request keeps the arrival time of its predecessor.
   void ResetArrivalTimeIfDrained();
+  // Calls IsPeerConnected whenever input arrives, until `owner` expires.
+  void WatchForCloseNotify(std::weak_ptr<void> owner);
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
   void CloseSocket();
@@ -161,6 +164,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t anonymous_id_ = 0;  // In AnonymousConnections. 0 unless the connection is anonymous.
   SocketStream stream_;
   boost::beast::flat_buffer read_buffer_;
+  // The owner for WatchForCloseNotify. It has a value while that waits for the socket.
+  std::optional<std::weak_ptr<void>> close_notify_owner_;
   std::string header_text_;
   // One timer checks the deadline, so that moving it costs nothing per request.
   boost::asio::steady_timer deadline_timer_;

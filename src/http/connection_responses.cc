@@ -9,6 +9,8 @@
 namespace spantree {
 namespace {
 
+constexpr size_t kReadAheadBytes = 4 << 10;
+
 bool IsSocketConnected(int socket_descriptor) {
   pollfd descriptor{.fd = socket_descriptor, .events = POLLRDHUP};
   return ::poll(&descriptor, 1, 0) <= 0;
@@ -99,13 +101,36 @@ Awaitable<> Connection::FinishStream() {
   SetResetOnClose(false);
 }
 
-bool Connection::IsPeerConnected() { return IsSocketConnected(stream_.socket().native_handle()); }
+// Only decryption reveals a close_notify, so the pipelined requests before it go to read_buffer_.
+bool Connection::IsPeerConnected() {
+  while (stream_.tls() != nullptr && read_buffer_.size() < read_buffer_.max_size()) {
+    const size_t byte_count = stream_.ReadWaitingPlaintext(read_buffer_.prepare(
+        std::min(kReadAheadBytes, read_buffer_.max_size() - read_buffer_.size())));
+    if (byte_count == 0) break;
+    read_buffer_.commit(byte_count);
+  }
+  return IsSocketConnected(stream_.socket().native_handle());
+}
+
+// The wait outlasts the request, and then serves the next one.
+void Connection::WatchForCloseNotify(std::weak_ptr<void> owner) {
+  if (owner.expired() || !IsPeerConnected() || read_buffer_.size() == read_buffer_.max_size())
+    return;
+  if (std::exchange(close_notify_owner_, std::move(owner))) return;
+  stream_.socket().async_wait(
+      SocketStream::Socket::wait_read, [weak_self = weak_from_this()](boost::system::error_code) {
+        const auto self = weak_self.lock();
+        if (self && self->stream_.socket().is_open())
+          self->WatchForCloseNotify(*std::exchange(self->close_notify_owner_, std::nullopt));
+      });
+}
 
 void Connection::ResetArrivalTimeIfDrained() {
   if (read_buffer_.size() == 0) stream_.ResetArrivalTimeIfDrained();
 }
 
 AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
+  if (stream_.tls() != nullptr) WatchForCloseNotify(owner);
   return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle(),
           arrival_time = stream_.arrival_time().value_or(Clock::now())](Duration min_delay) {
     return Clock::now() - arrival_time >= min_delay &&

@@ -77,32 +77,34 @@ class HttpServer::Listener {
     return gauges;
   }
 
-  bool IsAtAnonymousTlsLimit() {
-    return context_.options.tls && context_.anonymous_connections.GetConnectionCount() >=
-                                       context_.options.memory_account->limit_bytes() /
-                                           kLimitBytesPerAnonymousTlsConnection;
+  // A burst starts at the limit of anonymous TLS connections, and ends below half of it. Returns
+  // true at the limit.
+  bool UpdateBurst() {
+    if (!context_.options.tls) return false;
+    const size_t count = context_.anonymous_connections.GetConnectionCount();
+    const size_t limit =
+        context_.options.memory_account->limit_bytes() / kLimitBytesPerAnonymousTlsConnection;
+    if (count < limit / 2) burst_start_time_ = Clock::time_point::max();
+    if (count >= limit) burst_start_time_ = std::min(burst_start_time_, Clock::now());
+    return count >= limit;
   }
 
-  // Returns the duration of the current burst. It ends once the limit of anonymous TLS connections
-  // has not been reached for kMaxBurstDuration.
-  Clock::duration ExtendBurst() {
-    const Clock::time_point now = Clock::now();
-    if (now > burst_end_time_) burst_start_time_ = now;
-    burst_end_time_ = now + kMaxBurstDuration;
-    return now - burst_start_time_;
+  std::optional<AnonymousConnections::Entry> TakeConnectionAtTlsLimit() {
+    auto served = context_.anonymous_connections.TakeServedConnection();
+    if (served || Clock::now() - burst_start_time_ < kMaxBurstDuration) return served;
+    return context_.anonymous_connections.TakeOldestConnection(nullptr);
   }
 
   // Accepting waits for an evicted connection to close, so that a flood cannot exhaust descriptors.
   void StartPendingConnection() {
-    const bool is_at_tls_limit = IsAtAnonymousTlsLimit();
-    if (is_at_tls_limit && ExtendBurst() < kMaxBurstDuration) {
+    const bool is_at_tls_limit = UpdateBurst();
+    const auto evicted =
+        is_at_tls_limit ? TakeConnectionAtTlsLimit() : pending_connection_->TakeConnectionToEvict();
+    if (is_at_tls_limit && !evicted) {
       retry_timer_.expires_after(std::chrono::milliseconds(2));
       retry_timer_.async_wait([this](boost::system::error_code) { StartPendingConnection(); });
       return;
     }
-    const auto evicted = is_at_tls_limit
-                             ? context_.anonymous_connections.TakeOldestConnection(nullptr)
-                             : pending_connection_->TakeConnectionToEvict();
     if (!evicted) {
       std::exchange(pending_connection_, nullptr)->Start();
       return AcceptConnection();
@@ -143,10 +145,9 @@ class HttpServer::Listener {
   boost::asio::steady_timer retry_timer_;
   const size_t descriptor_limit_ = GetClientDescriptorLimit();
   size_t accepted_count_ = 0;
-  Clock::time_point burst_start_time_;
-  Clock::time_point burst_end_time_ = Clock::time_point::min();
-  tcp::endpoint client_endpoint_;                   // Of the pending accept.
-  std::shared_ptr<Connection> pending_connection_;  // Accepted, but not started.
+  Clock::time_point burst_start_time_ = Clock::time_point::max();  // The maximum between bursts.
+  tcp::endpoint client_endpoint_;                                  // Of the pending accept.
+  std::shared_ptr<Connection> pending_connection_;                 // Accepted, but not started.
   std::map<boost::asio::ip::address, std::weak_ptr<ResourceGauges>> client_gauges_;
 };
 

@@ -72,6 +72,20 @@ size_t SocketStream::WriteSome(std::span<asio::const_buffer> buffers, ErrorCode&
   return byte_count;
 }
 
+size_t SocketStream::ReadWaitingPlaintext(asio::mutable_buffer buffer) {
+  size_t plaintext_bytes = 0;
+  while ((plaintext_bytes = tls_->Decrypt(buffer)) == 0 && !tls_->error()) {
+    if (tracks_arrival_time_ && !arrival_time_) arrival_time_ = GetFirstByteArrivalTime();
+    const asio::mutable_buffer input = tls_->PrepareInput(0);
+    const ssize_t byte_count =
+        ::recv(socket_.native_handle(), input.data(), input.size(), MSG_DONTWAIT);
+    if (byte_count <= 0) break;
+    tls_->CommitInput(byte_count);
+  }
+  if (tls_->error()) ::shutdown(socket_.native_handle(), SHUT_RD);
+  return plaintext_bytes;
+}
+
 void SocketStream::ShutDownWrites() {
   ErrorCode error;
   if (tls_ && !socket_.non_blocking(true, error)) {

@@ -77,6 +77,9 @@ class SocketStream {
   // modify, also together with would_block. Call it again while HasUnsentBytes().
   size_t WriteSome(std::span<boost::asio::const_buffer> buffers, ErrorCode& error);
   bool HasUnsentBytes() const { return tls_ && tls_->GetOutput().size() > 0; }
+  // For TLS, while no read is pending. Returns the waiting plaintext without blocking, or 0. After
+  // close_notify the socket reports POLLRDHUP, as it does after a FIN.
+  size_t ReadWaitingPlaintext(boost::asio::mutable_buffer buffer);
   // Tells the peer that the data is complete, without blocking.
   void ShutDownWrites();
   std::string DescribeError(ErrorCode error) const;

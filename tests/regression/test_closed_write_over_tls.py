@@ -39,6 +39,12 @@ class TlsClient:
         while ciphertext := self.outgoing.read(50_000):
             self.connection.sendall(ciphertext)
 
+    def send_close_notify(self) -> None:
+        """Leaves the socket open, as asyncio does until the peer answers."""
+        with suppress(ssl.SSLWantReadError):
+            self.session.unwrap()
+        self.connection.sendall(self.outgoing.read())
+
     def receive_statuses(self, response_count: int) -> list[bytes]:
         responses = b""
         while len(statuses := re.findall(rb"HTTP/1.1 (\d{3})", responses)) < response_count:
@@ -57,12 +63,18 @@ def format_read(padding_bytes: int) -> str:
 
 # 200,000 bytes exceed the receive buffer, so their end arrives only after the pause.
 @pytest.mark.parametrize(
-    ("pauses_in_handshake", "read_count", "padding_bytes"),
-    [(False, 0, 0), (False, 0, 200_000), (True, 0, 200_000), (False, 50, 0)],
-    ids=["small", "large", "behind_handshake", "behind_reads"],
+    ("pauses_in_handshake", "read_count", "padding_bytes", "sends_fin"),
+    [
+        pytest.param(False, 0, 0, True, id="small"),
+        pytest.param(False, 0, 200_000, True, id="large"),
+        pytest.param(True, 0, 200_000, True, id="behind_handshake"),
+        pytest.param(False, 50, 0, True, id="behind_reads"),
+        pytest.param(False, 0, 0, False, id="small_with_close_notify"),
+        pytest.param(False, 0, 200_000, False, id="large_with_close_notify"),
+    ],
 )
 def test_abandoned_write_over_tls_is_dropped(
-    make_cluster, tmp_path, pauses_in_handshake, read_count, padding_bytes
+    make_cluster, tmp_path, pauses_in_handshake, read_count, padding_bytes, sends_fin
 ):
     authority = initialize_authority(tmp_path / "authority")
     cluster = make_cluster(2, ["--security-dir", authority / "hosts/localhost"], uses_proxy=False)
@@ -103,7 +115,10 @@ def test_abandoned_write_over_tls_is_dropped(
             assert client.receive_statuses(1) == [b"200"]
         cluster.pause_node(GATEWAY)
         client.send_requests(format_read(4000) * read_count + write)
-        connection.shutdown(socket.SHUT_WR)
+        if sends_fin:
+            connection.shutdown(socket.SHUT_WR)
+        else:
+            client.send_close_notify()
         fetch_json(0, "/v1/updates", format_write(2))
         time.sleep(0.5)
         cluster.resume_node(GATEWAY)

@@ -5,10 +5,8 @@ import socket
 import ssl
 import time
 
-import pytest
 from authorities import get_credential_flags, initialize_authority, read_token
 from cluster_processes import TIMEOUT_S, run_command
-from known_issues import check_promise, mark_known_issue
 
 ANONYMOUS_LIMIT = 64  # One connection per MiB of the memory limit.
 
@@ -43,38 +41,26 @@ class TlsNode:
         return False
 
 
-@pytest.mark.parametrize(
-    "idle_count",
-    [
-        ANONYMOUS_LIMIT - 4,
-        pytest.param(ANONYMOUS_LIMIT, marks=mark_known_issue("idle connections count as a burst")),
-    ],
-)
-def test_idle_anonymous_connections_delay_no_health_check(make_cluster, tmp_path, idle_count):
+def test_idle_anonymous_connections_delay_no_health_check(make_cluster, tmp_path):
     node = TlsNode(make_cluster, tmp_path)
     with contextlib.ExitStack() as stack:
-        for _ in range(idle_count):
+        for _ in range(ANONYMOUS_LIMIT):
             assert node.send_request(stack, node.open_socket(), "/livez")
         start_time = time.monotonic()
         assert node.send_request(stack, node.open_socket(), "/healthz")
         delay_s = time.monotonic() - start_time
-    check_promise(delay_s < 3, f"delay_s={delay_s:.2f}")
+    assert delay_s < 3
 
 
-@pytest.mark.parametrize(
-    "start_times_s",
-    [(0, 8), pytest.param((0, 3, 6), marks=mark_known_issue("short bursts count as one flood"))],
-    ids=["every-8-s", "every-3-s"],
-)
-def test_repeated_bursts_of_clients_are_served(make_cluster, tmp_path, start_times_s):
+def test_repeated_bursts_of_clients_are_served(make_cluster, tmp_path):
     node = TlsNode(make_cluster, tmp_path)
     first_time = time.monotonic()
     failure_counts = []
-    for start_time_s in start_times_s:
+    for start_time_s in (0, 3, 6):
         time.sleep(max(first_time + start_time_s - time.monotonic(), 0))
         with contextlib.ExitStack() as stack:
             streams = [node.open_socket() for _ in range(ANONYMOUS_LIMIT + 16)]
             time.sleep(0.2)  # The round trip of the clients' handshakes.
             results = [node.send_request(stack, stream, "/v1/tree") for stream in streams]
         failure_counts.append(results.count(False))
-    check_promise(not any(failure_counts), f"failure_counts={failure_counts}")
+    assert failure_counts == [0, 0, 0]
