@@ -228,6 +228,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
 - [bug-constant-cost-ignores-separator](bug-constant-cost-ignores-separator.md): `--cost` ignored `--decimal-separator`
 - [bug-copied-local-cluster-stops-original](bug-copied-local-cluster-stops-original.md): A copy of a grown local cluster stopped its original
+- [bug-copies-block-intact-members](bug-copies-block-intact-members.md): Copies of other nodes' directories blocked the restart of intact log members
 - [bug-copy-invalidates-own-slot](bug-copy-invalidates-own-slot.md): A copy invalidated its own replication slot
 - [bug-copy-lists-original-urls](bug-copy-lists-original-urls.md): A copied local cluster listed the URLs of the original
 - [bug-corrupt-read-stops-log](bug-corrupt-read-stops-log.md): Reading a corrupt record stopped the log
@@ -245,6 +246,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-damaged-log-passes-as-new](bug-damaged-log-passes-as-new.md): A log with a damaged first entry passed for that of a new cluster
 - [bug-data-directory-entry-not-synced](bug-data-directory-entry-not-synced.md): The entry of an existing data directory was never synced
 - [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
+- [bug-dead-node-of-two-blocks-growth](bug-dead-node-of-two-blocks-growth.md): Removing the dead node of two blocked the growth of the log
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
 - [bug-delayed-message-counts-as-restart](bug-delayed-message-counts-as-restart.md): Each delayed message of a former process counted as two restarts
 - [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers

@@ -57,3 +57,5 @@ and so cannot end the wait.
 **Tests.** `test_disks_of_removed_nodes_need_not_count_as_images`, `WitnessTableTest.RemainingHalfOfTheNodesIsNoMajority` and
 `test_removal_of_half_of_the_nodes_while_down_names_the_remedy`. `DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved` and
 `NodeThatIsRemovedWhileDownCountsUntilAMajorityHasStoredThat` relied on the rule. They now expect the wait and the warning, and then start a removed node.
+
+The smallest case [is fixed](bug-dead-node-of-two-blocks-growth.md).

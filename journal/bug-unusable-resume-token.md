@@ -80,8 +80,38 @@ A member that may have run before now repeats it twice per second for 60 s. `Lat
 | One member is shut down, and a needed one reboots within 60 s. If the first has lost its token too, its return may not end the wait. | The first two steps of an orderly stop | `test_majority_serves_after_a_reboot_that_follows_a_shutdown` |
 
 Passing the deposit on when its holder stops only changes which majority fails, and would favor the member with the full disk.
-The argument above shows that a token cannot be in both locations, but not that the member must guess, so the docs now list this as a known issue.
+The argument above shows that a token cannot be in both locations, but not that the member must guess, so the docs listed this as a known issue until the next section proved it.
 SIGINT already lets an operator say that no reboot follows. The docs now say so, and both tests pass with it.
+
+## No design avoids the guess
+
+The argument above is about tokens. This one holds for any protocol, and for any odd number of voters. It assumes only the documented fault model:
+
+- A stopped member runs nothing. What it leaves is on its disk, or in memory that a reboot erases.
+- One disk may return as an undetectable image, and any node or message may be delayed for any time.
+
+Take the state *S* after B's process has exited, and two majorities that share only B: {L, B} and {A, B} with three voters. A design without a guess serves in both of these futures:
+
+1. B's machine reboots, and B starts. A is unreachable. L and B acknowledge a write *x*.
+2. B starts without a reboot. L is unreachable. A and B acknowledge a write *y*.
+
+Run future 2 while L is only paused. Then cut B's power, restore an image of its disk as of *S*, cut off A, and resume L. B has the disk of *S* and erased memory, and L is still in *S*.
+That is the start of future 1 after a pause of L, so they acknowledge *x* without *y*. One lost disk has lost an acknowledged write.
+
+So from *S* at most one future serves, and *S* is fixed before anything shows which one follows. Whatever the other nodes do after B's exit only leads to another *S* with the same two futures.
+That covers a holder that passes the deposit on, a local token that is valid once the holder has revoked the deposit, and a helper process that outlives B and is then stopped too.
+In the model, `MAX_TOKEN_COPIES=2` is a design that serves both futures, and `test_token_that_is_redeemed_twice_loses_an_acknowledged_entry` finds a loss with one disk fault.
+
+Only a change of the assumptions helps:
+
+| Change | Why not |
+|---|---|
+| A counter that survives a reboot but is not part of an image, as in a TPM | Most containers and many virtual machines have none, and a snapshot of a virtual machine can include it. |
+| Trust a disk that records a clean stop | An image of a stopped node, which is how careful operators take one, would then lose writes. |
+| The operator says what follows | SIGINT does. |
+| Ask the host whether it is shutting down | Not built. It would be right whenever the host says yes, but a plain stop that a reboot follows stays a guess. |
+
+The four expected failures stay, as a failure that no design can prevent.
 
 ## Tests
 

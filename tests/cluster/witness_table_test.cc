@@ -68,6 +68,17 @@ TEST(WitnessTableTest, RemovalsWithoutIdsCountUntilAMajorityHasStoredThem) {
   EXPECT_EQ(WitnessTable().CountSilentRemovals(placement), 0);
 }
 
+TEST(WitnessTableTest, SoleRemainingNodeIsAMajority) {
+  WitnessTable table;
+  const wire::Placement placement = ProposeMap(table, MakePlacement(2), /*removed_count=*/1);
+  wire::StoredEvidence evidence;
+  evidence.set_commit_index(7);
+  table.RecordEvidence(0, evidence);
+  ASSERT_EQ(table.CountSilentRemovals(placement), 1);
+  EXPECT_EQ(table.ComputeMajorityEvidence(placement, /*removed_count=*/1).commit_index(), 7);
+  EXPECT_TRUE(table.HasRemainingMajority(placement));
+}
+
 TEST(WitnessTableTest, RemainingHalfOfTheNodesIsNoMajority) {
   WitnessTable table;
   const wire::Placement placement = ProposeMap(table, MakePlacement(6), /*removed_count=*/3);

@@ -13,7 +13,9 @@ hidden byte is_census_complete, log_contains_evidence;
 #define IS_WITNESS_SET(nodes) \
   ((nodes & ~ESTABLISHED_NODES) == 0 && \
    (set_size[nodes] == MAJORITY_SIZE || (nodes == ESTABLISHED_NODES && set_size[nodes] < MAJORITY_SIZE)))
-#define HAS_WITNESS_SET (!GATE_ALWAYS_NEEDS_MAJORITY || set_size[ESTABLISHED_NODES] >= MAJORITY_SIZE)
+#define HAS_WITNESS_SET \
+  (!GATE_ALWAYS_NEEDS_MAJORITY || set_size[ESTABLISHED_NODES] >= MAJORITY_SIZE || \
+   set_size[ESTABLISHED_NODES] == 1)
 /* The range ends at a witness set, so that the choice never blocks. */
 #define CHOOSE_WITNESSES \
   do :: IS_WITNESS_SET(first_witnesses) -> break :: else -> first_witnesses++ od; \
@@ -38,11 +40,15 @@ hidden byte is_census_complete, log_contains_evidence;
   (HAS_ENOUGH_ANSWERS(nodes) || (nodes & ~answers) == 0 || VOTERS_PROVE_LIST)
 #define CENSUS_MAP entries[census_map_id]
 /* The exception of the fault model: nodes have joined since the candidate's map, and the census
- * completes only because all established nodes of that map have answered, one from an image. */
+ * completes only because all established nodes of that map have answered, one from an image. Or
+ * all but one of them have been removed, and that one runs from an image or an empty disk. */
+#define REMAINING_NODES (GET_ESTABLISHED_NODES(CENSUS_MAP) & ~COMMITTED_ENTRY.removed_nodes)
 #define RELIES_ON_IMAGE_OF_FORMER_MAP \
-  (CENSUS_MAP.node_count < COMMITTED_ENTRY.node_count && \
-   (old_copy_nodes & GET_ESTABLISHED_NODES(CENSUS_MAP)) != 0 && \
-   !HAS_ENOUGH_ANSWERS(GET_ESTABLISHED_NODES(CENSUS_MAP)))
+  (CENSUS_MAP.node_count < COMMITTED_ENTRY.node_count && !VOTERS_PROVE_LIST && \
+   (((old_copy_nodes & GET_ESTABLISHED_NODES(CENSUS_MAP)) != 0 && \
+     !HAS_ENOUGH_ANSWERS(GET_ESTABLISHED_NODES(CENSUS_MAP))) || \
+    (EXCLUDES_IMAGE_OF_LAST_NODE && set_size[REMAINING_NODES] == 1 && \
+     ((old_copy_nodes | ~confirmed_nodes) & REMAINING_NODES) != 0)))
 
 #define ADVANCE_STORED_ID(stored_id, new_id) \
   stored_id = (IS_PREFIX(stored_id, new_id) -> new_id : stored_id)

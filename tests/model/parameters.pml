@@ -181,6 +181,9 @@
 #ifndef EXCLUDES_IMAGE_OF_FORMER_MAP
 #define EXCLUDES_IMAGE_OF_FORMER_MAP 1
 #endif
+#ifndef EXCLUDES_IMAGE_OF_LAST_NODE
+#define EXCLUDES_IMAGE_OF_LAST_NODE 1
+#endif
 #ifndef GATE_ALWAYS_NEEDS_MAJORITY
 #define GATE_ALWAYS_NEEDS_MAJORITY 1 /* 0: all nodes that remain in the map suffice too. */
 #endif

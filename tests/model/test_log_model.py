@@ -14,6 +14,10 @@ MOVED_VOTER = (
     "MINIMIZES_RECORDS=1"
 )
 REMOVED_HALF = f"{MOVED_VOTER} MAX_REMOVALS=2"
+LAST_NODE = (
+    f"{LATE_FAULTS} NODE_COUNT=3 INITIAL_NODE_COUNT=2 FOUNDER_COUNT=1 MAX_LISTS=2 MAX_REMOVALS=1 "
+    "MAX_ELECTIONS=1 MAX_DISK_FAULTS=1 HAS_ANY_CHANGE_ORDER=1"
+)
 FORMER_MEMBERS = f"{LATE_FAULTS} MAX_DISK_FAULTS=2 HAS_LOG_ERASURE=0 HAS_RECOVERY_OF_LATER_LISTS=0"
 SAME_LIST = "MAX_LISTS=0 MINIMIZES_RECORDS=1 USES_SYMMETRY=1"
 FOUR_OF_FIVE = f"{SAME_LIST} NODE_COUNT=5 FOUNDER_COUNT=5 MAX_SILENT_ELECTORS=1 MAX_LOST_DISKS=1"
@@ -78,12 +82,15 @@ SAFE_CONFIGURATIONS = {
     "removed_node_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1",
     "confirmed_removal_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 HAS_REMOVAL_CONFIRMATIONS=1",
     "half_of_the_nodes_removed": f"{REMOVED_HALF} HAS_REMOVAL_CONFIRMATIONS=1",
+    "growth_after_all_but_one_node_are_removed": LAST_NODE,
     "unlimited_faults": f"{UNLIMITED_FAULTS} MAX_WRITES=1 HAS_EARLY_STORES=1",
     "four_of_five": f"{FOUR_OF_FIVE} MAX_WRITES=1 MAX_ELECTIONS=1 MAX_DISK_FAULTS=1",
     "four_of_five_with_delayed_votes": f"{DELAYED_FOUR_OF_FIVE} MAX_REJOIN_ENTRIES=1",
     "six_of_seven": f"{SIX_OF_SEVEN} MAX_WRITES=1 MAX_DISK_FAULTS=2",
     "resume_token": ONE_TOKEN,
     "voters_prove_their_list": "NODE_COUNT=4 HAS_TARGET_ENTRIES=1 MAX_LISTS=3 MAX_DISK_FAULTS=2",
+    "voters_prove_their_list_after_growth": f"{FORMER_MEMBERS} NODE_COUNT=4 INITIAL_NODE_COUNT=3 "
+    "HAS_TARGET_ENTRIES=1 MAX_LISTS=3 HAS_CHANGES_DURING_GROWTH=0",
 }
 
 
@@ -121,7 +128,8 @@ CONFIGURATIONS_BY_RULE = {
     "TICKET_IS_SINGLE_USE": DEPOSITED_TOKEN,
     "GRANT_NAMES_BOOT": DEPOSITED_TOKEN,
     "RECOVERY_VOTE_DEACTIVATES": f"{ONE_TOKEN} MAX_ELECTIONS=1",
-    # A clause of the fault model.
+    # Clauses of the fault model.
+    "EXCLUDES_IMAGE_OF_LAST_NODE": LAST_NODE,
     "EXCLUDES_IMAGE_OF_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
     "INITIAL_NODE_COUNT=3",
 }
@@ -143,7 +151,7 @@ def test_four_of_five_voters_lose_an_acknowledged_entry_with_two_lost_disks():
 
 
 def test_token_that_is_redeemed_twice_loses_an_acknowledged_entry():
-    result = find_violation(f"{ONE_TOKEN} MAX_TOKEN_COPIES=2")
+    result = find_violation(f"{ONE_TOKEN} MAX_TOKEN_COPIES=2 MAX_DISK_FAULTS=1")
     assert result.violated_assertion == LOST_ENTRY_ASSERTION
     assert count_steps(result, "resume_with_token") == 2
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 
+import pytest
 from api_client import ApiClient
 from cluster_processes import Cluster, copy_as_disk_image, restore_disk_image
 from fault_cluster import make_put, wait_for_result
@@ -112,17 +113,24 @@ def test_disk_image_from_before_the_growth_waits_for_the_cluster(make_cluster):
     check_old_disk_waits_for_the_cluster(make_cluster, copy_as_disk_image, is_image=True)
 
 
-@mark_known_issue("the copied nodes could have been the majority that stored a later member list")
-def test_restart_needs_no_operator_if_only_nodes_without_a_log_are_copies(make_cluster):
-    cluster = make_cluster(3, uses_proxy=False)
-    cluster.node_flags = {0: ["--role", "log+forest+shard"], 1: ["--role", "gateway"]}
-    cluster.node_flags[2] = cluster.node_flags[1]
-    cluster.start_and_wait(range(3))
-    cluster.put_link(0, 1)
-    cluster.kill_nodes(range(3))
-    for node in (1, 2):
+SOLE_MEMBER_ISSUE = mark_known_issue("the only log member could be an image from before a growth")
+
+
+@pytest.mark.parametrize("member_count", [3, pytest.param(1, marks=SOLE_MEMBER_ISSUE)])
+def test_restart_needs_no_operator_if_only_nodes_without_a_log_are_copies(
+    make_cluster, member_count
+):
+    cluster = make_cluster(2 * member_count + 1, uses_proxy=False)
+    cluster.node_flags = {
+        node: ["--role", "log+forest+shard" if node < member_count else "gateway"]
+        for node in cluster.members
+    }
+    cluster.start_and_wait(cluster.members)
+    cluster.put_link_at_all_nodes(1)
+    cluster.kill_nodes(cluster.members)
+    for node in sorted(cluster.members)[member_count:]:
         cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
-    cluster.start_nodes(range(3))
+    cluster.start_nodes(cluster.members)
 
     def get_final_response():
         status, body = cluster.send_request(0, "/v1/tree")

@@ -36,15 +36,32 @@ def test_only_a_node_that_misses_its_removal_delays_a_new_log_majority(make_clus
     assert cluster.fetch_json(6)["link_count"] == 1
 
 
-def test_removal_of_half_of_the_nodes_while_down_names_the_remedy(make_cluster):
-    cluster = make_cluster(2, uses_proxy=False)
+def test_cluster_grows_after_the_removal_of_the_dead_node_of_two(make_cluster):
+    cluster = make_cluster(2, max_node_count=4, uses_proxy=False)
     cluster.node_flags = {1: ["--role", "gateway"]}
     cluster.start_and_wait(range(2))
     removed_id = cluster.wait_until_settled()[1]["id"]
+    cluster.put_link(0, 1)
     cluster.kill_nodes([1])
     result = cluster.run_command("nodes", "remove", "--wait", removed_id, nodes=[0])
     assert result.returncode == 0, result.stderr
-    assert f"start the removed nodes {removed_id} " in result.stderr
+
+    cluster.start_and_wait([2, 3])
+    wait_for_result(lambda: cluster.get_log_members() == {0, 2, 3}, "the log has three members")
+    cluster.kill_nodes([0])
+    cluster.put_link(2, 2)
+
+
+def test_removal_of_half_of_the_nodes_while_down_names_the_remedy(make_cluster):
+    cluster = make_cluster(4, uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "gateway"] for node in (1, 2, 3)}
+    cluster.start_and_wait(range(4))
+    table = cluster.wait_until_settled()
+    removed_ids = sorted(table[node]["id"] for node in (1, 2))
+    cluster.kill_nodes([1, 2])
+    result = cluster.run_command("nodes", "remove", "--wait", *removed_ids, nodes=[0])
+    assert result.returncode == 0, result.stderr
+    assert f"start the removed nodes {removed_ids[0]}, {removed_ids[1]} " in result.stderr
     assert "spantree recover" in result.stderr
 
     cluster.start_nodes([1])

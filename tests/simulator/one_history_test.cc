@@ -209,11 +209,6 @@ TEST(OneHistoryTest, DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved) {
   ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({1}), /*gateway=*/0));
   scenario.WaitUntil("the map lacks node 1",
                      [&] { return !FindNode(scenario.cluster().GetPlacement(), 1); });
-  // Its disk and an image of node 0 would pass a census, so node 0 stays half of the voters.
-  scenario.world().RunFor(20s);
-  EXPECT_THAT(scenario.GetVoters(), ElementsAre(0, 2));
-  ExpectRemedyForRemovedNodes(scenario, "1", /*gateway=*/0);
-  scenario.StartNodes({1});
   scenario.WaitUntilVotersAre({0, 2, 3});
   scenario.CheckFinalState();
 }

@@ -89,7 +89,7 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
   }
   const size_t max_lost_disk_count = GetMaxLostDiskCount(placement.log_members());
   // The other nodes could then be a majority that has stored a later member list.
-  if (silent_nodes.empty() && restored_copies.size() > max_lost_disk_count &&
+  if (silent_nodes.empty() && !proves_member_list && restored_copies.size() > max_lost_disk_count &&
       2 * confirmed_count < node_count) {
     return fmt::format(
         "most nodes have an empty or copied data directory, and that of each of {} is a copy: {}",

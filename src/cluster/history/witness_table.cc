@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace spantree {
+namespace {
+
+size_t GetMajoritySize(size_t established_count, size_t removed_count) {
+  return established_count == 1 ? 1 : (established_count + removed_count) / 2 + 1;
+}
+
+}  // namespace
 
 bool IsListedOrSilentlyRemoved(const wire::Placement& placement, NodeId node) {
   return FindNode(placement, node) || std::ranges::count(placement.silent_removal_ids(), node) > 0;
@@ -30,7 +37,7 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
     if (node.id() >= GetEstablishedIdLimit(placement) && !reports.empty()) break;
     reports.push_back(&evidence_[node.id()]);
   }
-  const size_t majority_size = (reports.size() + removed_count) / 2 + 1;
+  const size_t majority_size = GetMajoritySize(reports.size(), removed_count);
   if (majority_size > reports.size()) return {};
   const auto get_majority_value = [&](auto field) {
     std::ranges::sort(reports, std::greater(), field);
@@ -73,8 +80,9 @@ bool WitnessTable::HasRemainingMajority(const wire::Placement& placement) const 
     return node.id() < GetEstablishedIdLimit(placement);
   };
   const uint32_t removed_count = CountSilentRemovals(placement);
+  const size_t established_count = std::ranges::count_if(placement.nodes(), is_established);
   return removed_count == 0 ||
-         std::ranges::count_if(placement.nodes(), is_established) > removed_count;
+         established_count >= GetMajoritySize(established_count, removed_count);
 }
 
 bool WitnessTable::IsConfirmationPending(const wire::Placement& placement, TimePoint now) const {

@@ -9,6 +9,9 @@
 // (Placement.silent_removal_ids), until it or such a majority has stored the map without it. The
 // leader that learns of either commits a map without its id.
 // Without that majority, only a member change that keeps enough voters proceeds (Raft::IsStepSafe).
+//
+// A sole established node is a majority regardless. An outdated election needs an old disk of that
+// node, and such a disk from after the removals passes its census without any removed node.
 #pragma once
 
 #include <map>
@@ -31,7 +34,7 @@ class WitnessTable {
   // terms get `confirmation_deadline`.
   void StartInterval(const wire::Placement& placement, TimePoint confirmation_deadline);
   // Returns what a majority of the established nodes has stored, if `removed_count` further nodes
-  // count toward its size. The result is empty if those are half of all.
+  // count toward its size. The result is empty unless HasRemainingMajority.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement,
                                                uint32_t removed_count);
   // Call it before proposing `next`, a changed copy of `placement`. Drops its silent removals that
@@ -45,8 +48,8 @@ class WitnessTable {
   void RecordStoredRemovals(const wire::Placement& placement);
   // Returns how many removals up to `placement` are neither confirmed nor stored by a majority.
   uint32_t CountSilentRemovals(const wire::Placement& placement) const;
-  // False if the established nodes do not outnumber those removals. Only their confirmations, or an
-  // offline recovery, can then restore a majority.
+  // False if several established nodes do not outnumber those removals. Only their confirmations,
+  // or an offline recovery, can then restore a majority.
   bool HasRemainingMajority(const wire::Placement& placement) const;
   // True if a silent removal of `placement` has a confirmation_deadline after `now`.
   bool IsConfirmationPending(const wire::Placement& placement, TimePoint now) const;
