@@ -48,7 +48,7 @@ class FailureMonitor::MonitorService : public Service {
   void HandleMessage(Address last_hop, wire::Message message) override {
     if (message.has_route() && !AcceptsProbeFor(message.route().destination().node())) return;
     const std::optional<Address> sender = monitor_.ReceiveMessage(runtime_, last_hop, message);
-    if (!sender || (message.is_exiting() && message.probe().is_reply())) return;
+    if (!sender) return;
     Probe probe{sender->node, {}, message.probe().confirms_relay(), message.probe().is_reply()};
     if (sender != last_hop) probe.relay = last_hop.node;
     UpdatePeers([&] { probe.is_reply ? HandleProbeReply(probe) : HandleProbe(probe); });
@@ -153,6 +153,7 @@ class FailureMonitor::MonitorService : public Service {
   // The peer stays failed until it has confirmed the relay, since its replies would be lost.
   void HandleProbeReply(const Probe& reply) {
     Peer& peer = monitor_.UsePeer(reply.node);
+    if (peer.IsExiting()) return;
     if (reply.relay && !reply.confirms_relay) {
       // One confirmation at a time makes both nodes choose the same relay.
       if (!monitor_.IsFailed(peer) || !confirmed_nodes_.insert(reply.node).second) return;
@@ -220,6 +221,11 @@ bool FailureMonitor::LacksCurrentForest(NodeId node) const {
   return IsRecent(GetPeer(node).stale_forest_tick);
 }
 
+bool FailureMonitor::LacksPrimarySlot(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  return IsRecent(GetPeer(node).missing_slot_tick);
+}
+
 void FailureMonitor::ExpectReply(NodeId node) {
   const std::lock_guard lock(mutex_);
   if (node != self_) UsePeer(node).awaits_reply = true;
@@ -239,6 +245,7 @@ size_t FailureMonitor::CountRelayedPeers() const {
 void FailureMonitor::SetSenderState(wire::Message& message) const {
   message.set_boot_id(boot_id_);
   message.set_has_current_forest(has_current_forest_);
+  message.set_lacks_primary_slot(lacks_primary_slot_);
   message.set_is_exiting(is_exiting_);
 }
 
@@ -269,7 +276,7 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
   Peer& peer = UsePeer(sender.node);
   if (message.has_transfer_progress()) {
     // TCP delivers no more bytes without a round trip. The report has no state of the sender.
-    if (!message.has_route() && !peer.relay) {
+    if (!message.has_route() && !peer.relay && !peer.IsExiting()) {
       peer.silent_ticks = 0;
       peer.reply_tick = tick_;
     }
@@ -287,7 +294,8 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
       peer.silent_ticks = 0;
     }
   }
-  if (message.is_exiting() && !IsFailed(peer)) {
+  if (message.is_exiting()) peer.exiting_boot_id = message.boot_id();
+  if (peer.IsExiting() && !IsFailed(peer)) {
     ++peer.failure_count;
     peer.silent_ticks = failure_ticks_;
     peer.reply_tick = kNever;
@@ -301,6 +309,7 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
   // A message to an alias has no state of its sender.
   if (message.boot_id() != 0) {
     peer.stale_forest_tick = message.has_current_forest() ? kNever : tick_;
+    peer.missing_slot_tick = message.lacks_primary_slot() ? tick_ : kNever;
   }
   message.clear_route();
   message.clear_boot_id();
@@ -345,11 +354,12 @@ NodeWatch::NodeWatch(FailureMonitor& monitor, NodeId node) : monitor_(monitor), 
   FailureMonitor::Peer& peer = monitor.UsePeer(node);
   ++peer.watch_count;
   initial_failure_count_ = peer.failure_count - (monitor.IsFailed(peer) ? 1 : 0);
+  taken_failure_count_ = initial_failure_count_;
 }
 
 NodeWatch::NodeWatch(FailureMonitor& monitor, NodeId node, Runtime& runtime, Task on_failure)
     : NodeWatch(monitor, node) {
-  ScheduleCheck(runtime, initial_failure_count_, std::move(on_failure));
+  ScheduleCheck(runtime, std::move(on_failure));
 }
 
 NodeWatch::~NodeWatch() {
@@ -363,11 +373,15 @@ uint64_t NodeWatch::GetFailureCount() const {
   return monitor_.GetPeer(node_).failure_count;
 }
 
-void NodeWatch::ScheduleCheck(Runtime& runtime, uint64_t known_failure_count, Task on_failure) {
-  auto check = [this, &runtime, known_failure_count, on_failure = std::move(on_failure)] {
-    const uint64_t failure_count = GetFailureCount();
-    ScheduleCheck(runtime, failure_count, on_failure);
-    if (failure_count != known_failure_count) on_failure();
+bool NodeWatch::TakeFailure() {
+  const uint64_t failure_count = GetFailureCount();
+  return std::exchange(taken_failure_count_, failure_count) != failure_count;
+}
+
+void NodeWatch::ScheduleCheck(Runtime& runtime, Task on_failure) {
+  auto check = [this, &runtime, on_failure = std::move(on_failure)] {
+    ScheduleCheck(runtime, on_failure);
+    if (TakeFailure()) on_failure();
   };
   runtime.Schedule(monitor_.timeouts_.GetTickInterval(), lifetime_.Guard(std::move(check)));
 }

@@ -54,6 +54,9 @@ class FailureMonitor {
   void SetForestCurrent(bool is_current) { has_current_forest_ = is_current; }
   // As of the last message from `node`; false without a recent one.
   bool LacksCurrentForest(NodeId node) const;
+  // The same for a node that is the primary of a slot which it has not loaded.
+  void SetLacksPrimarySlot(bool lacks_slot) { lacks_primary_slot_ = lacks_slot; }
+  bool LacksPrimarySlot(NodeId node) const;
 
   // By how much this node's recent ticks were late on average. That is about how long any message
   // waits here for a CPU.
@@ -81,9 +84,11 @@ class FailureMonitor {
     int watch_count = 0;
     bool awaits_reply = false;
     int64_t stale_forest_tick = kNever;
+    int64_t missing_slot_tick = kNever;
     int64_t silent_ticks = 0;
     uint64_t failure_count = 0;                // Includes restarts.
     uint32_t boot_id = 0;                      // Of the last message.
+    uint32_t exiting_boot_id = 0;              // Of the last process that announced its exit.
     std::array<uint32_t, 8> known_boot_ids{};  // The most recently learned one is first.
     int64_t use_tick = 0;
     int64_t reply_tick = kNever;
@@ -92,6 +97,9 @@ class FailureMonitor {
     NodeId requested_relay = 0;   // Found by the peer, which last confirmed it at `request_tick`.
     int64_t request_tick = kNever;
     size_t next_candidate_index = 0;
+
+    // Messages from before the announcement can follow it on another connection.
+    bool IsExiting() const { return boot_id != 0 && boot_id == exiting_boot_id; }
   };
 
   // Requires `mutex_`, except on the monitor service's thread.
@@ -109,6 +117,7 @@ class FailureMonitor {
   const int64_t failure_ticks_;
   std::atomic<bool> is_exiting_ = false;
   std::atomic<bool> has_current_forest_ = false;
+  std::atomic<bool> lacks_primary_slot_ = false;
   std::atomic<Duration> timer_lateness_{};
   mutable std::mutex mutex_;
   uint32_t boot_id_ = 0;
@@ -130,14 +139,17 @@ class NodeWatch {
   // True if the node has been failed at any time since this object was created, or has restarted.
   // Messages to and from it may then be lost.
   bool HasFailed() const { return GetFailureCount() != initial_failure_count_; }
+  // Returns true once for each change that HasFailed covers.
+  bool TakeFailure();
 
  private:
   uint64_t GetFailureCount() const;
-  void ScheduleCheck(Runtime& runtime, uint64_t known_failure_count, Task on_failure);
+  void ScheduleCheck(Runtime& runtime, Task on_failure);
 
   FailureMonitor& monitor_;
   const NodeId node_;
   uint64_t initial_failure_count_ = 0;
+  uint64_t taken_failure_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -58,6 +58,13 @@ std::vector<Slot> ScatterGather::ListLateSlots() const {
   return slots;
 }
 
+void GatherRelay::StopAwaitingPrimary(Slot slot, TimePoint now) {
+  if (awaited_slots_[ReplicaRole::kPrimary].erase(slot) > 0 &&
+      !AwaitsResults(ReplicaRole::kPrimary) && forwarding_time_ != TimePoint::max()) {
+    forwarding_time_ = now;
+  }
+}
+
 bool GatherRelay::AddResult(Slot slot, ReplicaRole role, TimePoint now) {
   awaited_slots_[role].erase(slot);
   const bool is_new = !coverage_.ContainsSlot(slot);

@@ -73,6 +73,8 @@ class GatherRelay {
   GatherRelay(Duration min_delay, TimePoint now) : min_delay_(min_delay), start_time_(now) {}
 
   void AwaitResult(Slot slot, ReplicaRole role) { awaited_slots_[role].insert(slot); }
+  // The primary of `slot` has failed, so the results that wait for it are due.
+  void StopAwaitingPrimary(Slot slot, TimePoint now);
   bool AwaitsResults(ReplicaRole role) const { return !awaited_slots_.at(role).empty(); }
   // Returns false if earlier results contain all of `slot`; the result is then not to be forwarded.
   bool AddResult(Slot slot, ReplicaRole role, TimePoint now);

@@ -71,6 +71,8 @@ struct Timeouts {
   Duration GetEpochRetryTimeout(uint64_t update_count) const {
     return failure_timeout / 2 + Duration(30 * std::min(update_count, kMaxTimedUpdateCount));
   }
+  // Between the replicas that commit the delta of a failed coordinator.
+  Duration GetCommitDelayPerRank() const { return failure_timeout / 2; }
   // How long a coordinator that has not failed may take for an epoch. It is generous, because a
   // competing one adds to the load of a cluster that is merely slow.
   Duration GetEpochStallTimeout(uint64_t update_count) const {

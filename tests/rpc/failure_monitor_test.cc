@@ -53,6 +53,23 @@ TEST_F(FailureMonitorTest, NodeThatAnnouncesItsExitIsFailedBeforeItEndsAndUntilI
   EXPECT_FALSE(monitor.IsFailed(1));
 }
 
+TEST_F(FailureMonitorTest, EarlierMessagesDoNotRevokeAnAnnouncedExit) {
+  const NodeWatch watch(monitor, 1);
+  world().network().SetFilter([](const Envelope& envelope) {
+    return envelope.message.probe().is_reply() ? Verdict::kHold : Verdict::kDeliver;
+  });
+  ASSERT_TRUE(world().RunUntil([&] { return world().network().GetHeldMessageCount() > 0; }, 1s));
+  GetMonitor(1).AnnounceExit();
+  EXPECT_TRUE(CallNode(0, 1));
+  GetMachine(1).Crash();
+  world().network().ReleaseHeldMessages();
+  world().RunFor(10ms);
+  EXPECT_TRUE(monitor.IsFailed(1)) << "after a probe reply";
+  ReportSlowTransfer(1, 0, 10ms);
+  world().RunFor(10ms);
+  EXPECT_TRUE(monitor.IsFailed(1)) << "after the progress of a transfer";
+}
+
 TEST_F(FailureMonitorTest, EveryKindOfFaultFailsTheNodeWithinTheTimeoutUntilItEnds) {
   const std::vector<Task> faults = {[&] { GetMachine(1).Crash(); }, [&] { GetMachine(1).Pause(); },
                                     [&] { world().network().Block(0, 1); },

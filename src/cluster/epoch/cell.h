@@ -30,6 +30,8 @@ class Cell {
   void HandleRequest(NodeId coordinator, const wire::EpochRequest& request);
   void HandleWorkRequest(const Caller& caller, wire::WorkRequest request);
   void HandleSlotResult(NodeId shard, wire::SlotResult result);
+  void HandleNodeFailure(NodeId node) { dispatcher_.HandleNodeFailure(node); }
+  std::vector<NodeId> ListWatchedNodes() const { return dispatcher_.ListWatchedNodes(); }
   // Call it after each event.
   void AdvanceState();
   TimePoint GetDeadline() const;

@@ -77,12 +77,20 @@ void Coordinator::AdvanceRound() {
     round_->has_hedged = true;
     SendRequest(*due);
   }
+  if (!round_->has_asked_all && HasUnavailableCell()) SendRequest({round_->hedged_slots});
   const std::shared_ptr<const Attempt> attempt = cell_.GetAttempt();
   if (!round_->is_computing && !round_->unmerged_results.empty() && attempt &&
       IsSameAttempt(attempt->id, round_->id)) {
     MergeResults(attempt);
   }
   if (round_->payload) ProposeDelta();
+}
+
+// Every cell has had the request, so only a further replica can lack it.
+bool Coordinator::HasUnavailableCell() const {
+  const EpochTopology& topology = context_.topology;
+  return topology.cells.size() < topology.takeover_order.size() &&
+         !std::ranges::all_of(topology.cells, context_.is_available);
 }
 
 bool Coordinator::NeedsRequest(NodeId node) const {
@@ -101,7 +109,10 @@ void Coordinator::SendRequest(const ScatterGather::Request& due) {
   for (const Slot slot : due.missing_slots) request.add_hedged_slots(slot.value);
   if (due.is_retry) *request.mutable_missing_slots() = request.hedged_slots();
   // Any replica may be the previous coordinator, or have the shards of a failed cell.
-  const bool is_for_all = due.is_retry || context_.forest.last_coordinator != context_.node;
+  const bool is_for_all =
+      due.is_retry || context_.forest.last_coordinator != context_.node || HasUnavailableCell();
+  round_->has_asked_all |= is_for_all;
+  round_->hedged_slots = due.missing_slots;
   for (const NodeId node : context_.topology.takeover_order) {
     if (node != context_.node && (is_for_all || NeedsRequest(node))) {
       context_.SendToForest(node, message);

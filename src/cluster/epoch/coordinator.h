@@ -41,8 +41,10 @@ class Coordinator {
     CriticalPath path;                               // To the last result.
     std::vector<wire::CellResult> unmerged_results;  // Not yet passed to the executor.
     std::shared_ptr<Candidates> candidates = std::make_shared<Candidates>();  // The executor's.
+    std::vector<Slot> hedged_slots;  // Of the last request.
     bool is_large = false;
     bool has_hedged = false;
+    bool has_asked_all = false;  // All forest replicas have had the request.
     bool is_computing = false;
     std::optional<std::string> payload;  // The planned delta.
     Lifetime lifetime;
@@ -59,6 +61,7 @@ class Coordinator {
   void StartRound(wire::AttemptId id);
   void AdvanceRound();
   void SendRequest(const ScatterGather::Request& due);
+  bool HasUnavailableCell() const;
   bool NeedsRequest(NodeId node) const;
   void MergeResults(std::shared_ptr<const Attempt> attempt);
   void ProposeDelta();

@@ -1,5 +1,7 @@
 #include "cluster/epoch/delta_relay.h"
 
+#include <ranges>
+
 namespace spantree {
 namespace {
 
@@ -54,6 +56,19 @@ void DeltaRelay::AdvanceState() {
   const std::optional<PendingEpoch>& pending = context_.forest.pending;
   if (!pending || pending->is_committed) return delta_.reset();
   if (std::exchange(delta_, pending->delta) != pending->delta) StartCommit();
+  if (AwaitsCoordinator() && !context_.is_available(delta_->coordinator)) {
+    HandleNodeFailure(delta_->coordinator);
+  }
+  if (AwaitsCoordinator() && failure_time_) {
+    // An available predecessor may lack the delta, or may have failed unnoticed.
+    const auto predecessors = context_.topology.takeover_order |
+                              std::views::take(context_.topology.GetRank(context_.node));
+    const auto rank = std::ranges::count_if(predecessors, [this](NodeId node) {
+      return node != delta_->coordinator && context_.is_available(node);
+    });
+    commit_time_ = std::min(
+        commit_time_, *failure_time_ + rank * context_.options.timeouts.GetCommitDelayPerRank());
+  }
   if (context_.now < commit_time_) return;
   commit_time_ = TimePoint::max();
   has_sent_commit_ = true;
@@ -70,6 +85,22 @@ void DeltaRelay::StartCommit() {
                  (is_own ? 0 : std::max(rank, 1)) * context_.options.timeouts.GetEpochRetryTimeout(
                                                         context_.CountUpdates(attempt_));
   has_sent_commit_ = false;
+  failure_time_.reset();
+}
+
+bool DeltaRelay::AwaitsCoordinator() const {
+  return delta_ && !has_sent_commit_ && delta_->coordinator != context_.node;
+}
+
+// A coordinator that has restarted has lost its delta, even if it is available again.
+void DeltaRelay::HandleNodeFailure(NodeId node) {
+  if (AwaitsCoordinator() && node == delta_->coordinator && !failure_time_) {
+    failure_time_ = context_.now;
+  }
+}
+
+std::vector<NodeId> DeltaRelay::ListWatchedNodes() const {
+  return AwaitsCoordinator() ? std::vector{delta_->coordinator} : std::vector<NodeId>();
 }
 
 // A competing coordinator lacks the delta, and needs longer for its own than a commit takes.
@@ -83,12 +114,14 @@ void DeltaRelay::HandleRequest(NodeId coordinator, const wire::EpochRequest& req
 void DeltaRelay::HandleCommitError(const std::shared_ptr<const DeltaRecord>& delta,
                                    const Error& error) {
   if (delta != delta_) return;
-  // STALE_EPOCH is retried too: the competing delta may be uncommitted and may yet be lost.
+  // STALE_EPOCH is retried too: the competing delta may be uncommitted, and is then lost with its
+  // leader. No new leader is elected within less than the failure timeout.
+  const Timeouts& timeouts = context_.options.timeouts;
   commit_time_ =
-      context_.now +
-      (error.code == wire::STALE_EPOCH
-           ? context_.options.timeouts.GetEpochRetryTimeout(context_.CountUpdates(attempt_))
-           : context_.options.timeouts.retry_delay);
+      context_.now + (error.code == wire::STALE_EPOCH
+                          ? std::min(timeouts.GetEpochRetryTimeout(context_.CountUpdates(attempt_)),
+                                     timeouts.failure_timeout)
+                          : timeouts.retry_delay);
 }
 
 }  // namespace spantree

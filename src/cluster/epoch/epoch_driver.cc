@@ -161,6 +161,12 @@ bool EpochDriver::IsAvailable(NodeId node) const {
 }
 
 void EpochDriver::UpdateWatches() {
+  std::vector<NodeId> failed_nodes;
+  for (auto& [node, watch] : watches_) {
+    if (watch.TakeFailure()) failed_nodes.push_back(node);
+  }
+  for (const NodeId node : failed_nodes) RunEvent([&] { protocol_.HandleNodeFailure(node); });
+
   std::vector<NodeId> nodes = protocol_.ListWatchedNodes();
   // A partition may separate the coordinator from its cells, but not from its successor.
   if (context_.forest.last_coordinator == service_.node()) {

@@ -40,6 +40,19 @@ void EpochProtocol::HandleCommitError(const std::shared_ptr<const DeltaRecord>& 
   relay_.HandleCommitError(delta, error);
 }
 
+void EpochProtocol::HandleNodeFailure(NodeId node) {
+  cell_.HandleNodeFailure(node);
+  relay_.HandleNodeFailure(node);
+  AdvanceState();
+}
+
+std::vector<NodeId> EpochProtocol::ListWatchedNodes() const {
+  std::vector<NodeId> nodes = coordinator_.ListWatchedNodes();
+  std::ranges::copy(relay_.ListWatchedNodes(), std::back_inserter(nodes));
+  std::ranges::copy(cell_.ListWatchedNodes(), std::back_inserter(nodes));
+  return nodes;
+}
+
 // The messages between this node's coordinator and its cell are handled within the event.
 void EpochProtocol::AdvanceState() {
   const Address self{context_.node, ServiceKind::kForest};

@@ -20,6 +20,8 @@ class EpochProtocol {
   void HandleMessage(const Caller& caller, wire::ClusterMessage message);
   void HandleCompletion(const Task& finish);
   void HandleCommitError(const std::shared_ptr<const DeltaRecord>& delta, const Error& error);
+  // A node of ListWatchedNodes has failed or restarted.
+  void HandleNodeFailure(NodeId node);
   // A node that had failed is reachable again, directly or through a relay.
   void HandleMessageLoss() { coordinator_.HandleMessageLoss(); }
   // Call it at GetDeadline(), after the messages that have arrived by then.
@@ -27,7 +29,7 @@ class EpochProtocol {
   TimePoint GetDeadline() const;
 
   // The nodes for which context.is_available must be up to date.
-  std::vector<NodeId> ListWatchedNodes() const { return coordinator_.ListWatchedNodes(); }
+  std::vector<NodeId> ListWatchedNodes() const;
   void FillReport(wire::ServiceReport& report) const;
 
  private:

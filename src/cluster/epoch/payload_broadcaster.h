@@ -19,15 +19,19 @@ class PayloadBroadcaster {
   void OmitPayloads(WorkOrder& order);
   // `node` has missed a broadcast. Later epochs can have the same payload, and must not omit it.
   void RemoveReceiver(NodeId node);
+  // Repeats the broadcasts in which `node` had to forward a stripe, without that node.
+  void HandleNodeFailure(NodeId node);
 
  private:
   struct SentPayload {
     uint64_t checksum = 0;
     std::vector<NodeId> receivers;  // In ascending order.
+    std::weak_ptr<const SharedPayload> payload;
   };
 
   // Returns null if `payload` has not been broadcast, and is not worth that.
-  const SentPayload* BroadcastOnce(const SharedPayload& payload);
+  const SentPayload* BroadcastOnce(const std::shared_ptr<const SharedPayload>& payload);
+  void BroadcastPayload(const SharedPayload& payload, std::vector<NodeId> receivers);
 
   EpochContext& context_;
   const RecentPollers& pollers_;

@@ -18,9 +18,17 @@ class RecentPollers {
     poller.has_polled = true;
     poller.is_busy = false;
     poller.primary_slots.clear();
+    poller.slots_without_primary.clear();
     for (const wire::WorkRequest::Slot& replica : request.slots()) {
       if (!replica.is_secondary()) poller.primary_slots.emplace_back(replica.slot());
+      if (replica.lacks_primary()) poller.slots_without_primary.emplace_back(replica.slot());
     }
+  }
+
+  // Returns the slots of which `node` was the primary.
+  std::vector<Slot> RemoveNode(NodeId node) {
+    const auto entry = pollers_.extract(node);
+    return entry ? std::move(entry.mapped().primary_slots) : std::vector<Slot>();
   }
 
   // Until its next poll, `node` has work that the next attempt does not need.
@@ -40,6 +48,14 @@ class RecentPollers {
     return nodes;
   }
 
+  std::vector<Slot> ListSlotsWithoutPrimary() const {
+    std::vector<Slot> slots;
+    for (const auto& [node, poller] : pollers_) {
+      std::ranges::copy(poller.slots_without_primary, std::back_inserter(slots));
+    }
+    return slots;
+  }
+
   // Omits the busy nodes, for which all others would wait, unless they are more than a quarter.
   std::map<Slot, NodeId> ListPrimaries() const {
     const size_t busy_count =
@@ -57,6 +73,7 @@ class RecentPollers {
     bool has_polled = false;  // During the current attempt.
     bool is_busy = false;
     std::vector<Slot> primary_slots;
+    std::vector<Slot> slots_without_primary;
   };
 
   std::map<NodeId, Poller> pollers_;

@@ -34,6 +34,7 @@ class ResultForwarder {
   // Accepts the results of secondary replicas for `slot`, including one that has been set aside.
   void HedgeSlot(Slot slot);
   void RecordSearch(const wire::WorkRequest::Slot& replica);
+  void StopAwaitingPrimary(Slot slot) { relay_.StopAwaitingPrimary(slot, context_.now); }
   // `result` belongs to this attempt, and `path` leads to it.
   void AddSlotResult(NodeId shard, wire::SlotResult result, const CriticalPath& path);
   // Call it after each event.

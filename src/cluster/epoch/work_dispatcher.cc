@@ -9,9 +9,39 @@ void WorkDispatcher::HandleWorkRequest(const Caller& caller, wire::WorkRequest r
   Poll poll{caller, std::move(request),
             context_.now + context_.options.timeouts.GetWorkPollDuration()};
   if (!poll.request.slots().empty()) pollers_.RecordPoll(caller.address.node, poll.request);
+  if (std::ranges::any_of(poll.request.slots(), &wire::WorkRequest::Slot::lacks_primary)) {
+    HedgeSlotsWithoutPrimary();
+  }
   if (poll.request.slots().empty() || HasWork(poll, state_.is_large)) return AnswerPoll(poll);
   expiry_time_ = std::min(expiry_time_, poll.expiry_time);
   polls_[caller.address.node] = std::move(poll);
+}
+
+void WorkDispatcher::HedgeSlotsWithoutPrimary() {
+  for (const Slot slot : pollers_.ListSlotsWithoutPrimary()) {
+    state_.hedged_slots.insert(slot);
+    if (state_.forwarder) state_.forwarder->HedgeSlot(slot);
+  }
+}
+
+void WorkDispatcher::HandleNodeFailure(NodeId node) {
+  broadcaster_.HandleNodeFailure(node);
+  const std::vector<Slot> slots = pollers_.RemoveNode(node);
+  if (!state_.forwarder || !state_.forwarder->AwaitsPrimaries()) return;
+  for (const Slot slot : slots) state_.forwarder->StopAwaitingPrimary(slot);
+  HandleResult();
+}
+
+bool WorkDispatcher::IsLongEpochPending() const {
+  const EpochHistory& history = context_.forest.history;
+  const Timeouts& timeouts = context_.options.timeouts;
+  return state_.is_large || timeouts.GetEpochRetryTimeout(history.CountUpdates(
+                                context_.forest.view->GetVersion(), history.last_version())) >
+                                timeouts.failure_timeout;
+}
+
+std::vector<NodeId> WorkDispatcher::ListWatchedNodes() const {
+  return IsLongEpochPending() ? pollers_.ListNodes() : std::vector<NodeId>();
 }
 
 const Attempt* WorkDispatcher::FindAttempt() const {
@@ -74,6 +104,7 @@ void WorkDispatcher::AnswerPoll(const Poll& poll) {
       orders_.emplace_back(feed_.MakeOrder(poll.request, FindAttempt(), choose_task));
   order.caller = poll.caller;
   order.reply.set_splits_results(state_.is_large);
+  order.reply.set_is_long_epoch_pending(IsLongEpochPending());
   if (!poll.request.has_missed_broadcast()) broadcaster_.OmitPayloads(order);
   for (wire::WorkReply::Slot& work : *order.reply.mutable_slots()) {
     const bool advances = work.from().label_epoch() < order.reply.base().epoch();
@@ -83,7 +114,9 @@ void WorkDispatcher::AnswerPoll(const Poll& poll) {
     if (const auto* members = merge_plan_.FindMembers(Slot(work.from().slot()), node)) {
       *work.mutable_merge_members() = *members;
     }
-    state_.forwarder->RecordSearch(work.from());
+    // In a large attempt a node searches its secondaries in turn, so no result waits for theirs.
+    if (!state_.is_large || !work.from().is_secondary())
+      state_.forwarder->RecordSearch(work.from());
   }
 }
 
@@ -126,6 +159,7 @@ void WorkDispatcher::PartitionUpdates(Version from_version, Version version) {
 
 void WorkDispatcher::StartAttempt() {
   pollers_.StartAttempt();
+  HedgeSlotsWithoutPrimary();
   std::map<Slot, NodeId> primaries = pollers_.ListPrimaries();
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
   // The members of a merge are disjoint.

@@ -37,6 +37,9 @@ class WorkDispatcher {
   void StartAttempt();
   // The forwarder has a new result.
   void HandleResult();
+  // Nothing waits for the shard node `node` any more.
+  void HandleNodeFailure(NodeId node);
+  std::vector<NodeId> ListWatchedNodes() const;
   // When `node` last got a search of this attempt.
   std::optional<TimePoint> FindDispatchTime(NodeId node) const;
 
@@ -51,11 +54,16 @@ class WorkDispatcher {
     TimePoint expiry_time;
   };
 
+  // True if the failure monitor would notice a failure before the next epoch's timeouts do. The
+  // cell and its shards send probes only then.
+  bool IsLongEpochPending() const;
   // Null until the shards can get both the attempt and its base.
   const Attempt* FindAttempt() const;
   bool IsDeferred(const wire::WorkRequest::Slot& replica) const;
   ShardFeed::Task ChooseTask(const wire::WorkRequest::Slot& replica) const;
   bool HasWork(const Poll& poll, bool is_eager) const;
+  // Hedges the slots whose secondaries have reported that they lack a primary.
+  void HedgeSlotsWithoutPrimary();
   void AnswerPolls(bool is_eager);
   void AnswerPoll(const Poll& poll);
   void SendOrders();

@@ -43,6 +43,14 @@ void MergeDriver::HandleMessage(wire::MergeMessage message) {
   }
 }
 
+void MergeDriver::AbandonMerges(std::optional<NodeId> node) {
+  for (auto& [slot, state] : slots_) {
+    if (state.running && (!node || std::ranges::count(state.running->members.nodes(), *node) > 0)) {
+      FinishMerge(state);
+    }
+  }
+}
+
 MergeDriver::SlotState* MergeDriver::EnterAttempt(Slot slot, const wire::AttemptId& attempt) {
   SlotState& state = slots_[slot];
   const std::pair key(attempt.base_epoch(), attempt.version());

@@ -19,6 +19,8 @@ class MergeDriver {
   void MergeCertificate(const wire::AttemptId& attempt, const wire::MergeMembers& members,
                         Slot slot, uint32_t fragment_count, std::vector<CrossingLink> certificate,
                         Duration timeout, ResultCallback callback);
+  // Ends the merges that wait for `node`, or all of them for nullopt.
+  void AbandonMerges(std::optional<NodeId> node);
   void HandleMessage(wire::MergeMessage message);
 
   void FillReport(wire::ServiceReport& report) const;

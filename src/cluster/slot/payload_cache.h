@@ -20,6 +20,10 @@ class PayloadCache {
   // `callback` gets `work` with its omitted payloads, or null if one does not arrive in time. One
   // call may be open at a time.
   void CompleteWork(wire::WorkReply work, WorkCallback callback);
+  // Ends the open call, if there is one, as its timeout would.
+  void AbandonWork() {
+    if (pending_) FinishWork();
+  }
 
   void FillReport(wire::ServiceReport& report) const;
 

@@ -56,14 +56,19 @@ std::optional<size_t> ShardService::FindReplicaIndex(Slot slot) const {
   return FindReplica(FindSlotReplicas(placement(), slot), node());
 }
 
-std::optional<size_t> ShardService::FindReplicaRank(Slot slot) const {
+std::vector<NodeId> ShardService::ListRankedReplicas(Slot slot) const {
   const auto& assigned_nodes = FindSlotReplicas(placement(), slot).nodes();
   std::vector<NodeId> nodes(assigned_nodes.begin(), assigned_nodes.end());
-  if (nodes.empty()) return std::nullopt;
+  if (nodes.empty()) return {};
   const NodeId primary =
       substitute_primaries_.contains(slot) ? substitute_primaries_.at(slot) : nodes[0];
   std::ranges::stable_sort(nodes, {},
                            [&](NodeId each) { return std::pair(each != primary, IsSlow(each)); });
+  return nodes;
+}
+
+std::optional<size_t> ShardService::FindReplicaRank(Slot slot) const {
+  const std::vector<NodeId> nodes = ListRankedReplicas(slot);
   const auto position = std::ranges::find(nodes, node());
   return position == nodes.end() ? std::nullopt : std::optional<size_t>(position - nodes.begin());
 }
@@ -102,6 +107,12 @@ void ShardService::PollCell(bool has_missed_broadcast) {
         IsActiveSlot(placement(), slot) || slot.count() == previous_slot_count_;
     const std::optional<size_t> rank = has_primary ? FindReplicaRank(slot) : std::nullopt;
     state.set_is_secondary(rank != 0);
+    if (rank > 0) {
+      const NodeId primary = ListRankedReplicas(slot).front();
+      state.set_lacks_primary(
+          watched_primaries_.contains(primary) &&
+          (failure_monitor().IsFailed(primary) || failure_monitor().LacksPrimarySlot(primary)));
+    }
     // A slow node still searches its own slot, so that the controller notices its recovery.
     state.set_is_eager(rank > 0 && (FindReplicaIndex(slot) == 0 ||
                                     (rank == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
@@ -110,6 +121,7 @@ void ShardService::PollCell(bool has_missed_broadcast) {
       *state.mutable_searched_attempt() = *attempt;
     }
   }
+  failure_monitor().SetLacksPrimarySlot(LacksPrimarySlot());
   request.set_has_missed_broadcast(has_missed_broadcast);
   request.set_cached_splice_count(last_run_.splices.size());
   request.set_cached_epoch(last_run_.epoch.value);
@@ -118,17 +130,55 @@ void ShardService::PollCell(bool has_missed_broadcast) {
 
   cells_.Call(std::move(message), [this](Result<CellReply> reply) {
     if (!reply) return PollCell();
+    WatchNodes(reply->cell.node, reply->message.cluster().work_reply());
     work_path_ = CriticalPath(runtime().GetTime());
     const auto run_work = [this, cell = reply->cell](const wire::WorkReply* work) {
       if (work == nullptr) return PollCell(/*has_missed_broadcast=*/true);
       ++open_task_count_;
       work_path_.EndStage(PathStage::kBroadcastWait, runtime().GetTime());
       RunWork(cell, *work);
+      AbandonFailedWaits(cell.node);
       FinishTask();
     };
     payloads_.CompleteWork(std::move(*reply->message.mutable_cluster()->mutable_work_reply()),
                            run_work);
   });
+}
+
+// The replicas are created after the first report.
+bool ShardService::LacksPrimarySlot() const {
+  return active_slot_count_ == 0 || std::ranges::any_of(slot_order_, [this](Slot slot) {
+           return FindStore(slot) == nullptr && IsActiveSlot(placement(), slot) &&
+                  FindReplicaRank(slot) == 0;
+         });
+}
+
+void ShardService::WatchNodes(NodeId cell, const wire::WorkReply& work) {
+  // A node's silence counts only while it is watched, so the new watches overlap the old ones.
+  const std::list<NodeWatch> old_watches = std::exchange(watches_, {});
+  watched_primaries_.clear();
+  if (!work.is_long_epoch_pending()) return;
+  const Task abandon_waits = [this, cell] { AbandonFailedWaits(cell); };
+  watches_.emplace_back(failure_monitor(), cell, runtime(), abandon_waits);
+  for (const wire::WorkReply::Slot& slot_work : work.slots()) {
+    for (const NodeId member : slot_work.merge_members().nodes()) {
+      watches_.emplace_back(failure_monitor(), member, runtime(), abandon_waits);
+    }
+  }
+  for (const Slot slot : slot_order_) {
+    const std::vector<NodeId> replicas = ListRankedReplicas(slot);
+    if (replicas.empty() || !watched_primaries_.insert(replicas.front()).second) continue;
+    watches_.emplace_back(failure_monitor(), replicas.front());
+  }
+}
+
+void ShardService::AbandonFailedWaits(NodeId cell) {
+  for (const NodeWatch& watch : watches_) {
+    if (!watch.HasFailed()) continue;
+    // The cell may have sent the work, or a payload, to only some of its shards.
+    merges_.AbandonMerges(watch.node() == cell ? std::nullopt : std::optional(watch.node()));
+    if (watch.node() == cell) payloads_.AbandonWork();
+  }
 }
 
 LabelledStore* ShardService::FindStore(Slot slot) const {

@@ -1,6 +1,7 @@
 // The shard role of one node: its slot replicas, and the loop that polls a cell for their work.
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 
@@ -35,9 +36,16 @@ class ShardService : public Member {
   LabelledStore* FindStore(Slot slot) const;
   // The index of this node among the replicas of `slot` in the map.
   std::optional<size_t> FindReplicaIndex(Slot slot) const;
-  // The same, with the primary moved to the start and the other slow nodes to the end.
+  // Those replicas, with the primary moved to the start and the other slow nodes to the end.
+  std::vector<NodeId> ListRankedReplicas(Slot slot) const;
+  // The index of this node among them.
   std::optional<size_t> FindReplicaRank(Slot slot) const;
   void PollCell(bool has_missed_broadcast = false);
+  bool LacksPrimarySlot() const;
+  // Monitors the nodes for which this one or its slots wait, until the next work reply.
+  void WatchNodes(NodeId cell, const wire::WorkReply& work);
+  // Ends the merges, and the wait for a payload, that depend on a watched node which has failed.
+  void AbandonFailedWaits(NodeId cell);
   // The next poll waits for the results of SearchSlots, since the cell would ask for them again.
   void FinishTask();
   void RunWork(Address cell, const wire::WorkReply& work);
@@ -69,6 +77,8 @@ class ShardService : public Member {
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime()};
   SearchQueue secondary_searches_{runtime()};
+  std::list<NodeWatch> watches_;
+  std::set<NodeId> watched_primaries_;
   CriticalPath work_path_;      // From the last work reply to the start of RunWork.
   size_t open_task_count_ = 0;  // RunWork, and its unfinished searches.
   SpliceRun last_run_{wire::SpliceRun()};
