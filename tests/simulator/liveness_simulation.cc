@@ -136,22 +136,11 @@ class LivenessSimulation {
         break;
       default:
         RecordEvent("full_disk", {node});
-        FillDisk(node);
+        FillDisk(cluster_, node);
     }
     // A write in progress still completes, and the failure must precede the next incident.
     bed_.world().RunFor(10ms);
     if (random_.DrawBool(0.7)) WaitRandomly(6000ms);
-  }
-
-  // Another program takes all space that is freed, apart from that for small files.
-  void FillDisk(NodeId node) {
-    Disk& disk = cluster_.GetMachine(node).disk();
-    const uint64_t capacity_bytes =
-        disk.GetUsedBytes() + cluster_.config().options.log.min_free_disk_bytes / 20;
-    disk.options().capacity_bytes = capacity_bytes;
-    bed_.world().Schedule(100ms, [this, node, &disk, capacity_bytes] {
-      if (disk.options().capacity_bytes == capacity_bytes) FillDisk(node);
-    });
   }
 
   void RunIncident() {
@@ -251,6 +240,16 @@ class LivenessSimulation {
 
 }  // namespace
 
+void FillDisk(SimulatedCluster& cluster, NodeId node) {
+  Disk& disk = cluster.GetMachine(node).disk();
+  const uint64_t capacity_bytes =
+      disk.GetUsedBytes() + cluster.config().options.log.min_free_disk_bytes / 20;
+  disk.options().capacity_bytes = capacity_bytes;
+  cluster.world().Schedule(100ms, [&cluster, node, &disk, capacity_bytes] {
+    if (disk.options().capacity_bytes == capacity_bytes) FillDisk(cluster, node);
+  });
+}
+
 SimulationResult RunLivenessSimulation(uint64_t seed, bool is_verbose) {
   Random random(seed);
   const uint64_t world_seed = random.DrawBits();
@@ -258,15 +257,7 @@ SimulationResult RunLivenessSimulation(uint64_t seed, bool is_verbose) {
   if (is_verbose) bed.cluster().EnableTracing();
   Workload workload(bed.client(), {});
   LivenessSimulation simulation(bed, workload);
-  SimulationResult result;
-  try {
-    simulation.Run();
-  } catch (const std::exception& error) {
-    result.failure = fmt::format("at time_us={}: {}", bed.world().GetTime().count(), error.what());
-  }
-  result.trace_hash = bed.world().trace_hash();
-  result.counters = bed.cluster().counters();
-  return result;
+  return RunSteps(bed, [&] { simulation.Run(); });
 }
 
 }  // namespace spantree::sim

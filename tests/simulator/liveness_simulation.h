@@ -6,6 +6,10 @@
 
 namespace spantree::sim {
 
+// Until the disk's options are reset, another program takes all space that is freed, apart from
+// that for small files.
+void FillDisk(SimulatedCluster& cluster, NodeId node);
+
 // A pure function of `seed`. With `is_verbose`, writes the incidents to standard error.
 SimulationResult RunLivenessSimulation(uint64_t seed, bool is_verbose = false);
 

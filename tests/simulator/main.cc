@@ -6,6 +6,7 @@
 
 #include "io/logging.h"
 #include "simulator/liveness_simulation.h"
+#include "simulator/repair_simulation.h"
 
 namespace spantree::sim {
 namespace {
@@ -20,6 +21,7 @@ struct Options {
   uint64_t max_failure_count = 10;
   bool is_verbose = false;
   bool checks_liveness = false;
+  bool checks_repairs = false;
   SimulationMode mode;
 };
 
@@ -66,6 +68,7 @@ class Report {
 
 SimulationResult RunSeed(uint64_t seed, const Options& options) {
   const auto run_simulation = [&] {
+    if (options.checks_repairs) return RunRepairSimulation(seed, options.is_verbose);
     return options.checks_liveness ? RunLivenessSimulation(seed, options.is_verbose)
                                    : RunSimulation(seed, options.is_verbose, options.mode);
   };
@@ -121,6 +124,9 @@ int main(int argc, char** argv) {
   app.add_flag("--liveness", options.checks_liveness,
                "Leave failed nodes dead, hung or full, and require the others to serve")
       ->excludes("--bulk", "--resize", "--competing-deltas", "--deposed-leaders", "--old-disks");
+  app.add_flag("--repairs", options.checks_repairs,
+               "With --liveness: fail nodes during splits and upgrades, and require replacements")
+      ->needs("--liveness");
   CLI11_PARSE(app, argc, argv);
 
   spantree::SetMinimumSeverity(options.is_verbose ? spantree::Severity::kInfo

@@ -167,6 +167,26 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
 
 }  // namespace
 
+SimulationResult RunSteps(TestBed& bed, const Task& steps) {
+  SimulationResult result;
+  try {
+    steps();
+  } catch (const std::exception& error) {
+    result.failure = fmt::format("at time_us={}: {}", bed.world().GetTime().count(), error.what());
+  }
+  result.trace_hash = bed.world().trace_hash();
+  result.counters = bed.cluster().counters();
+  if (const uint64_t revision = bed.cluster().observer().placement_revision()) {
+    result.counters["status.placement_changed"] = revision;
+  }
+  if (const uint64_t count = bed.cluster().observer().slot_count_change_count()) {
+    result.counters["status.slot_count_changed"] = count;
+  }
+  result.counters["simulation.events"] = bed.world().GetEventCount();
+  result.counters["simulation.time_ms"] = bed.world().GetTime() / 1ms;
+  return result;
+}
+
 SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mode) {
   Random random(seed);
   ClusterConfig config{DrawRoles(random), DrawClusterOptions(random)};
@@ -196,23 +216,7 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   if (is_verbose) bed.cluster().EnableTracing();
   TraceConfig(bed.cluster());
 
-  SimulationResult result;
-  try {
-    RunPhases(bed, mode);
-  } catch (const std::exception& error) {
-    result.failure = fmt::format("at time_us={}: {}", bed.world().GetTime().count(), error.what());
-  }
-  result.trace_hash = bed.world().trace_hash();
-  result.counters = bed.cluster().counters();
-  if (const uint64_t revision = bed.cluster().observer().placement_revision()) {
-    result.counters["status.placement_changed"] = revision;
-  }
-  if (const uint64_t count = bed.cluster().observer().slot_count_change_count()) {
-    result.counters["status.slot_count_changed"] = count;
-  }
-  result.counters["simulation.events"] = bed.world().GetEventCount();
-  result.counters["simulation.time_ms"] = bed.world().GetTime() / 1ms;
-  return result;
+  return RunSteps(bed, [&] { RunPhases(bed, mode); });
 }
 
 }  // namespace spantree::sim

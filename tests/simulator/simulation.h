@@ -19,6 +19,11 @@ struct SimulationResult {
   Counters counters;
 };
 
+class TestBed;
+
+// Runs `steps` on `bed`. An exception becomes the result's failure.
+SimulationResult RunSteps(TestBed& bed, const Task& steps);
+
 // With `is_verbose`, writes the configuration, faults and operations to standard error.
 SimulationResult RunSimulation(uint64_t seed, bool is_verbose = false, SimulationMode mode = {});
 
