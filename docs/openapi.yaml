@@ -1492,3 +1492,8 @@ components:
                      outcome_unknown, unauthenticated, forbidden, cluster_exists, conflict,
                      snapshot_expired, internal]
             message: {type: string}
+            is_size_refusal:
+              type: boolean
+              description: >-
+                Only with memory_full. True if a smaller request can succeed, and false if a node
+                is full.

@@ -482,6 +482,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
 - [bug-sixth-node-never-settles](bug-sixth-node-never-settles.md): A sixth node left the cluster unsettled for good
 - [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
+- [bug-size-refusals-end-import](bug-size-refusals-end-import.md): Clients gave up on refusals for memory that they could have passed
+- [bug-skewed-puts-exceed-memory](bug-skewed-puts-exceed-memory.md): Puts of a few slots took those slots' nodes beyond their memory
 - [bug-slot-behind-small-history](bug-slot-behind-small-history.md): A slot reloaded without end behind a small history
 - [bug-slot-replay-exceeds-memory](bug-slot-replay-exceeds-memory.md): A slot split replayed the log without a memory bound
 - [bug-slot-with-two-replicas](bug-slot-with-two-replicas.md): The log was truncated behind two copies of a slot

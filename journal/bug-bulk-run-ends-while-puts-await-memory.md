@@ -42,5 +42,7 @@ machines.
 `SlowForestReplicaLimitsNewSitesToItsFreeMemory` fails if the growth is not charged.
 
 **Cost.** A run whose client stops without a last request becomes visible later, by the rest of the current job. Any other write still
-ends it at once. A slow replica can lag further, and serves the run's version later: 12 s after the others in pair 1. A slow node with
-both a forest and slots can still pause a client until the run ends.
+ends it at once. A slow replica can lag further, and serves the run's version later: 12 s after the others in pair 1.
+
+**Later.** A slow node with both a forest and slots is now accounted through the fastest replica's version too, but only as far as its own slots
+have staged the run, and with the lower free memory of its two reports. `SlowForestReplicaWithSlotsDelaysNoPutsBetweenKnownSites` shows it.

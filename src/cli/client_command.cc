@@ -1,12 +1,14 @@
 #include "cli/client_command.h"
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <boost/json.hpp>
 #include <cstring>
 #include <fstream>
 #include <sstream>
 
 #include "client/call_error.h"
+#include "client/transport.h"
 #include "graph/check.h"
 #include "security/tokens.h"
 
@@ -16,6 +18,15 @@ namespace {
 constexpr const char* kDefaultEndpoints = "127.0.0.1:8000";
 constexpr const char* kTokenVariable = "SPANTREE_TOKEN";
 constexpr Duration kReplicaVersionTimeout = std::chrono::milliseconds(500);
+
+// The retries can last until an operator has added memory or disk space.
+void WarnOfFullNode(const Error& error) {
+  static std::atomic<bool> has_warned = false;
+  const bool is_full =
+      error.code == wire::DISK_FULL || (error.code == wire::MEMORY_FULL && !IsSizeRefusal(error));
+  if (!is_full || has_warned.exchange(true)) return;
+  fmt::print(stderr, "warning: retrying until --timeout expires: {}\n", CallError(error).what());
+}
 
 struct CommonFlags {
   std::string endpoints = kDefaultEndpoints;
@@ -97,6 +108,7 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
     ClientOptions options{.endpoints = ParseEndpoints(flags->endpoints, credentials),
                           .distribute_writes = true};
     options.retry_timeout = Duration(static_cast<int64_t>(flags->timeout_seconds * 1e6));
+    if (flags->timeout_seconds > 0) options.on_attempt_error = WarnOfFullNode;
     const CLI::Option* version = command->get_option_no_throw("--min-version");
     if (version != nullptr && *version) options.min_version = Version(version->as<uint64_t>());
     const CLI::Option* snapshot = command->get_option_no_throw("--at-version");

@@ -230,13 +230,14 @@ class FileImport {
                              .bulk_start_row = ChooseBulkStartRow(rows)};
     has_requested_bulk_run_ = options.bulk_start_row.has_value();
     options.rows_per_request = GetRowsPerRequest(has_requested_bulk_run_);
+    options.divides_requests = !options_.rows_per_request;
     options.on_rows_parsed = [&](uint64_t row_count) { PrepareRows(row_count); };
     options.take_site_names = [&](std::span<const Update> batch) {
       return site_name_client_.TakeUnsentNames(site_names_.table(), batch);
     };
     // Other clients may have stored look-alikes since the validation.
     options.checks_site_names = !options_.has_literal_names;
-    if (job_) options.extend_job_checksum = std::bind_front(&ImportJob::ExtendChecksum, &*job_);
+    if (job_) options.job_checksum = job_->checksum();
     ProgressReporter progress("storing");
     options.on_progress = [&](uint64_t row_count) {
       const double fraction =

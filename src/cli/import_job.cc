@@ -1,7 +1,7 @@
 #include "cli/import_job.h"
 
+#include "client/bulk_writer.h"
 #include "io/checksum.h"
-#include "io/struct_codec.h"
 
 namespace spantree {
 namespace {
@@ -43,14 +43,8 @@ void ImportJob::StartJob() {
 }
 
 // The log stores the result, so this function is part of its format.
-uint64_t ImportJob::ExtendChecksum(std::span<const Update> rows) {
-  for (const auto& [operation, link] : rows) {
-    const std::array<uint64_t, 5> fields = {static_cast<uint64_t>(operation), link.id.value,
-                                            link.site_a.value, link.site_b.value,
-                                            static_cast<uint64_t>(link.cost.key())};
-    checksum_ = ComputeChecksum(GetStructBytes(fields), checksum_);
-  }
-  return checksum_;
+void ImportJob::ExtendChecksum(std::span<const Update> rows) {
+  checksum_ = ExtendJobChecksum(checksum_, rows);
 }
 
 void ImportJob::CheckResumedRows() const {

@@ -22,8 +22,9 @@ class ImportJob {
   // Returns the number of rows that earlier runs have stored. Throws InputError if skipping them
   // needs the user's decision.
   uint64_t GetResumedRowCount() const;
-  // Takes the job's rows in order, from its first. Returns the checksum of all so far.
-  uint64_t ExtendChecksum(std::span<const Update> rows);
+  // Takes the job's rows in order, from its first.
+  void ExtendChecksum(std::span<const Update> rows);
+  uint64_t checksum() const { return checksum_; }
   // Follows ExtendChecksum of the resumed rows. Throws InputError unless they are the stored ones.
   void CheckResumedRows() const;
   void FinishJob();

@@ -3,6 +3,11 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
+
+#include "client/transport.h"
+#include "io/checksum.h"
+#include "io/struct_codec.h"
 
 namespace spantree {
 namespace {
@@ -11,6 +16,7 @@ namespace asio = boost::asio;
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxPendingRows = 8 * kUpdatesPerBatch;
+constexpr size_t kMinDividedRowCount = 1000;
 // Well below the attempt timeout, and the time for which the log holds an early sequence.
 constexpr auto kTargetBulkLatency = std::chrono::milliseconds(200);
 constexpr double kWindowStep = 0.25;
@@ -41,6 +47,7 @@ class BulkWriter {
   struct Batch {
     std::vector<Update> updates;
     std::string site_names;
+    std::optional<uint64_t> earlier_job_checksum;  // Of the rows before `updates`.
     std::optional<uint64_t> job_checksum;
     std::optional<std::string> source_offset;
     bool is_last = false;
@@ -60,12 +67,17 @@ class BulkWriter {
   }
 
   void ReadNextBatch() {
-    if (is_reading_ || is_at_end_ || report_.error || pending_request_count_ >= GetWindow()) {
+    if (is_reading_ || is_at_end_ || !unsent_batches_.empty() || report_.error ||
+        pending_request_count_ >= GetWindow()) {
       return;
     }
     is_reading_ = true;
     asio::post(parser_thread_, [this, work = asio::make_work_guard(io_context_)] {
-      asio::post(io_context_, [this, batch = ParseBatch()] { SendBatch(batch); });
+      asio::post(io_context_, [this, batch = ParseBatch()]() mutable {
+        is_reading_ = false;
+        unsent_batches_.push_back(std::move(batch));
+        SendBatches();
+      });
     });
   }
 
@@ -80,8 +92,9 @@ class BulkWriter {
       parsed_row_count_ += batch.updates.size();
       if (options_.on_rows_parsed) options_.on_rows_parsed(parsed_row_count_);
       if (options_.take_site_names) batch.site_names = options_.take_site_names(batch.updates);
-      if (options_.extend_job_checksum) {
-        batch.job_checksum = options_.extend_job_checksum(batch.updates);
+      if (job_checksum_) {
+        batch.earlier_job_checksum = job_checksum_;
+        batch.job_checksum = job_checksum_ = ExtendJobChecksum(*job_checksum_, batch.updates);
       }
       if (options_.get_source_offset && !batch.updates.empty()) {
         batch.source_offset = options_.get_source_offset(batch.updates, batch.is_last);
@@ -92,28 +105,74 @@ class BulkWriter {
     }
   }
 
-  void SendBatch(const Batch& batch) {
-    is_reading_ = false;
+  // The refused batches precede all unsent ones, so nothing is sent until the last has returned.
+  void SendBatches() {
     HandleInterruption();
-    // After a failure the client would open a new session, and this batch would leave a gap.
-    if (report_.error) return;
-    report_.error = batch.error;
-    is_at_end_ = batch.updates.empty();
-    if (is_at_end_) return;
+    if (pending_request_count_ == 0) refused_batch_count_ = 0;
+    // After a failure the client would open a new session, and a batch would leave a gap.
+    while (!report_.error && !unsent_batches_.empty() && refused_batch_count_ == 0 &&
+           pending_request_count_ < GetWindow()) {
+      SendBatch(std::make_shared<Batch>(TakeUnsentBatch()));
+    }
+    ReadNextBatch();
+  }
+
+  // The first part of a divided batch has all its site names.
+  Batch TakeUnsentBatch() {
+    Batch& first = unsent_batches_.front();
+    if (first.updates.size() <= max_row_count_) {
+      Batch batch = std::move(first);
+      unsent_batches_.pop_front();
+      return batch;
+    }
+    const auto end = first.updates.begin() + static_cast<ptrdiff_t>(max_row_count_);
+    Batch part{{first.updates.begin(), end},
+               std::exchange(first.site_names, {}),
+               first.earlier_job_checksum};
+    first.updates.erase(first.updates.begin(), end);
+    if (part.earlier_job_checksum) {
+      part.job_checksum = first.earlier_job_checksum =
+          ExtendJobChecksum(*part.earlier_job_checksum, part.updates);
+    }
+    return part;
+  }
+
+  void SendBatch(const std::shared_ptr<Batch>& batch) {
+    report_.error = batch->error;
+    is_at_end_ |= batch->updates.empty();
+    if (batch->updates.empty()) return;
     ++pending_request_count_;
-    sent_row_count_ += batch.updates.size();
+    sent_row_count_ += batch->updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
-    const WriteOptions write_options{batch.site_names, GetBulkRole(batch), batch.job_checksum,
-                                     options_.checks_site_names, batch.source_offset};
-    client_.WriteInBulk(batch.updates, write_options,
-                        [this, last_row = sent_row_count_,
-                         start_time = Clock::now()](const Result<VersionRange>& range) {
-                          AdaptBulkWindow(Clock::now() - start_time);
-                          --pending_request_count_;
-                          range ? RecordSuccess(last_row, *range)
-                                : RecordError(last_row, range.error());
-                          ReadNextBatch();
-                        });
+    const WriteOptions write_options{batch->site_names,    GetBulkRole(*batch),
+                                     batch->job_checksum,  options_.checks_site_names,
+                                     batch->source_offset, options_.divides_requests};
+    client_.WriteInBulk(
+        batch->updates, write_options,
+        [this, batch = options_.divides_requests ? batch : nullptr, last_row = sent_row_count_,
+         start_time = Clock::now()](const Result<VersionRange>& range) {
+          AdaptBulkWindow(Clock::now() - start_time);
+          --pending_request_count_;
+          if (range) {
+            RecordSuccess(last_row, *range);
+          } else if (!batch || !RequeueBatch(*batch, range.error())) {
+            RecordError(last_row, range.error());
+          }
+          SendBatches();
+        });
+  }
+
+  // A refused request and all later ones fail together, in order. Returns false if smaller requests
+  // are no remedy for `error`.
+  bool RequeueBatch(Batch& batch, const Error& error) {
+    if (report_.error || !IsSizeRefusal(error)) return false;
+    if (refused_batch_count_ == 0) {
+      if (batch.updates.size() < 2 * kMinDividedRowCount) return false;
+      max_row_count_ = (batch.updates.size() + 1) / 2;
+    }
+    sent_row_count_ -= batch.updates.size();
+    unsent_batches_.insert(unsent_batches_.begin() + refused_batch_count_++, std::move(batch));
+    return true;
   }
 
   bool IsInBulkRun() const {
@@ -158,6 +217,10 @@ class BulkWriter {
   const RowSource& source_;
   const BulkWriteOptions& options_;
   std::span<const Update> prefetched_rows_ = options_.prefetched_rows;
+  std::optional<uint64_t> job_checksum_ = options_.job_checksum;  // Of the parsed rows.
+  std::deque<Batch> unsent_batches_;
+  int refused_batch_count_ = 0;  // At the front of `unsent_batches_`, while requests are pending.
+  size_t max_row_count_ = options_.rows_per_request;
   BulkWriteReport report_;
   uint64_t parsed_row_count_ = 0;
   uint64_t sent_row_count_ = 0;
@@ -171,6 +234,16 @@ class BulkWriter {
 };
 
 }  // namespace
+
+uint64_t ExtendJobChecksum(uint64_t checksum, std::span<const Update> rows) {
+  for (const auto& [operation, link] : rows) {
+    const std::array<uint64_t, 5> fields = {static_cast<uint64_t>(operation), link.id.value,
+                                            link.site_a.value, link.site_b.value,
+                                            static_cast<uint64_t>(link.cost.key())};
+    checksum = ComputeChecksum(GetStructBytes(fields), checksum);
+  }
+  return checksum;
+}
 
 BulkWriteReport WriteAllRows(asio::io_context& io_context, Client& client, CsvReader& reader,
                              const BulkWriteOptions& options) {

@@ -33,6 +33,8 @@ struct BulkWriteReport {
 
 struct BulkWriteOptions {
   size_t rows_per_request = kUpdatesPerBatch;
+  // Halves the requests while a node lacks the memory for them. Excludes get_source_offset.
+  bool divides_requests = false;
   // Rows that the caller has already taken from the reader. They are sent first.
   std::span<const Update> prefetched_rows;
   // The rows after this many are sent as a bulk run.
@@ -42,9 +44,10 @@ struct BulkWriteOptions {
   // Called on the parser's thread after that. Returns the site names to store with these rows.
   std::function<std::string(std::span<const Update>)> take_site_names;
   bool checks_site_names = false;  // As in WriteOptions.
-  // Called on the parser's thread after that. Returns the job_checksum of these rows' request.
-  std::function<uint64_t(std::span<const Update>)> extend_job_checksum;
-  // The same for its source_offset. An input without rows sends no request, and so no offset.
+  // Of the job's rows before the input. Each request then has a job_checksum.
+  std::optional<uint64_t> job_checksum;
+  // Called on the parser's thread after take_site_names. Returns the source_offset of these rows'
+  // request. An input without rows sends no request, and so no offset.
   std::function<std::optional<std::string>(std::span<const Update>, bool is_last)>
       get_source_offset;
   // Called after each acknowledgement.
@@ -53,6 +56,9 @@ struct BulkWriteOptions {
   // outcome of a request is still unknown after 3 s.
   std::function<bool()> is_interrupted;
 };
+
+// Returns the checksum of a job's rows through `rows`, from that of the earlier ones, at first 0.
+uint64_t ExtendJobChecksum(uint64_t checksum, std::span<const Update> rows);
 
 // Runs `io_context`, which is the client's, until the input ends or a row or request fails.
 BulkWriteReport WriteAllRows(boost::asio::io_context& io_context, Client& client, CsvReader& reader,

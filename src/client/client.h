@@ -36,6 +36,9 @@ struct WriteOptions {
   bool checks_site_names = false;  // Refuses suspect names among `site_names`.
   // Needs OpenSource. The write may then have no updates, for which its result is VersionRange().
   std::optional<std::string> source_offset;
+  // If this write fails with a size refusal, the caller sends its updates again in smaller writes,
+  // and then those of its later writes, which have failed too. The session continues for that.
+  bool is_divisible = false;
 };
 
 class Client {

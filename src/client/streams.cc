@@ -62,8 +62,7 @@ class ChangeFeed {
       // The next request has the token that has replaced a removed one, or is refused.
       const bool is_retryable =
           IsRetryable(stream_error_.code) || stream_error_.code == wire::UNAUTHENTICATED;
-      const auto delay =
-          is_retryable ? transport_.ScheduleRetry(state, stream_error_) : std::nullopt;
+      const auto delay = is_retryable ? transport_.ScheduleRetry(state) : std::nullopt;
       if (!delay) co_return stream_error_;
       timer.expires_after(*delay);
       co_await timer.async_wait(boost::asio::use_awaitable);

@@ -94,8 +94,18 @@ std::optional<HttpRequest> GuardStream(const HttpRequest& request, Guard guard) 
 // The other cause of MEMORY_FULL is a full node, which refuses puts until a replica has moved or
 // an operator has added memory. That can take minutes, and smaller requests do not help.
 bool IsSizeRefusal(const Error& error) {
-  return error.code == wire::MEMORY_FULL &&
-         error.message.find("smaller request") != std::string::npos;
+  if (error.code != wire::MEMORY_FULL) return false;
+  // Nodes of release 0.2.0 say it only in the message.
+  return error.is_size_refusal.value_or(error.message.find("smaller request") != std::string::npos);
+}
+
+bool SizeRefusalTimer::RecordError(const Error& error) {
+  if (!IsSizeRefusal(error)) {
+    start_time_.reset();
+    return true;
+  }
+  if (!start_time_) start_time_ = std::chrono::steady_clock::now();
+  return std::chrono::steady_clock::now() - *start_time_ < kSizeRefusalTimeout;
 }
 
 bool IsRetryable(wire::ErrorCode code) {
@@ -317,6 +327,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendAttempt(const HttpRequest& 
 
 asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
     const HttpRequest& request, Duration timeout, std::function<bool(RetryState&)> can_retry) {
+  SizeRefusalTimer size_refusals;
   for (RetryState state;;) {
     // Decided once, so that no stream restarts after its first rows.
     std::optional<bool> is_accepted;
@@ -334,9 +345,10 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
       if (stream_request) continue;
     }
     if (response || !IsRetryable(response.error().code)) co_return response;
-    const bool may_retry =
-        silence_timeout_count == silence_timeout_count_ && (!can_retry || can_retry(state));
-    const auto delay = may_retry ? ScheduleRetry(state, response.error()) : std::nullopt;
+    const bool may_retry = size_refusals.RecordError(response.error()) &&
+                           silence_timeout_count == silence_timeout_count_ &&
+                           (!can_retry || can_retry(state));
+    const auto delay = may_retry ? ScheduleRetry(state) : std::nullopt;
     if (!delay && IsSizeRefusal(response.error())) co_return response;
     if (!delay) co_return Error{wire::UNAVAILABLE, response.error().message};
     asio::steady_timer timer(io_context_, *delay);
@@ -344,12 +356,8 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
   }
 }
 
-std::optional<Duration> Transport::ScheduleRetry(RetryState& state, const Error& error) {
+std::optional<Duration> Transport::ScheduleRetry(RetryState& state) {
   const auto now = Clock::now();
-  if (IsSizeRefusal(error)) {
-    if (!state.first_size_refusal_time) state.first_size_refusal_time = now;
-    if (now - *state.first_size_refusal_time >= kSizeRefusalTimeout) return std::nullopt;
-  }
   if (!state.first_failure_time) state.first_failure_time = now;
   const Duration limit = *options_.has_connected || !std::ranges::all_of(pools_, &Pool::is_tried)
                              ? options_.retry_timeout

@@ -17,11 +17,19 @@ namespace spantree {
 enum class Routing : uint8_t { kFirstEndpoint, kFewestPending };
 
 // The state of a run of consecutive failures.
+// Ends the retries of one request that gets only size refusals, long before the retry timeout.
+class SizeRefusalTimer {
+ public:
+  // Call it for each failed attempt. Returns false if the request must not be repeated.
+  bool RecordError(const Error& error);
+
+ private:
+  std::optional<std::chrono::steady_clock::time_point> start_time_;  // Of the consecutive refusals.
+};
+
 struct RetryState {
   std::optional<std::chrono::steady_clock::time_point> first_failure_time;
   Duration delay{};
-  // Of the first error which says that a node lacks the memory for a request of this size.
-  std::optional<std::chrono::steady_clock::time_point> first_size_refusal_time;
 };
 
 bool IsRetryable(wire::ErrorCode code);
@@ -42,8 +50,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   boost::asio::awaitable<Result<HttpResponse>> SendWithRetries(
       const HttpRequest& request, Duration timeout, std::function<bool(RetryState&)> can_retry);
 
-  // The delay before the attempt that follows `error`, or nullopt if the call has to fail.
-  std::optional<Duration> ScheduleRetry(RetryState& state, const Error& error);
+  // The delay before the attempt that follows a failed one, or nullopt if the call has to fail.
+  std::optional<Duration> ScheduleRetry(RetryState& state);
   Duration GetAttemptTimeout(size_t body_bytes) const;
   const Endpoint& GetHealthiestEndpoint() const;
 

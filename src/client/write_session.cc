@@ -2,6 +2,7 @@
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
+#include <ranges>
 
 #include "client/blocking_call.h"
 #include "format/json_responses.h"
@@ -61,7 +62,7 @@ void WriteSession::Write(std::string body, size_t update_count, const WriteOptio
                                                          options.site_names.size());
   body += options.site_names;
   writes_.push_back({std::move(body), std::move(callback), timeout, FormatParameters(options),
-                     update_count, options.bulk_role != BulkRole::kNone});
+                     update_count, options.bulk_role != BulkRole::kNone, options.is_divisible});
   Advance();
 }
 
@@ -176,6 +177,8 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
           write.state = State::kAcknowledged;
           // The retry timeout restarts, even if it has expired while this write was in flight.
           retry_state_ = {};
+          for (PendingWrite& later_write : writes_ | std::views::take(kMaxPipelinedWrites))
+            later_write.size_refusals = {};
           if (failure_ && sequence < failure_->sequence && IsRetryable(failure_->error.code))
             failure_.reset();
           if (write.update_count > 0) {
@@ -228,10 +231,10 @@ void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, co
   write.awaits_next_run = error.code == wire::OVERLOADED && write.is_bulk;
   write.may_be_applied |= HasUnknownOutcome(error.code);
   if (failure_ && sequence >= failure_->sequence) return;
-  const bool is_retryable = IsRetryable(error.code);
+  const bool is_retryable = IsRetryable(error.code) && write.size_refusals.RecordError(error);
   if (is_retryable && is_retry_scheduled_) return;
 
-  const auto delay = is_retryable ? transport_->ScheduleRetry(retry_state_, error) : std::nullopt;
+  const auto delay = is_retryable ? transport_->ScheduleRetry(retry_state_) : std::nullopt;
   if (!delay) {
     failure_ = Failure{sequence, error};
     return;
@@ -248,8 +251,13 @@ void WriteSession::ResolveFailure() {
   Error error = std::exchange(failure_, std::nullopt)->error;
   const bool has_expired_while_idle =
       error.code == wire::SESSION_EXPIRED && first_sequence_ > 1 && !writes_.front().may_be_applied;
-  session_.reset();
-  first_sequence_ = 1;
+  // Every attempt has then been refused, so other updates can have the same sequences.
+  const bool keeps_session = IsSizeRefusal(error) && writes_.front().is_divisible &&
+                             std::ranges::none_of(writes_, &PendingWrite::may_be_applied);
+  if (!keeps_session) {
+    session_.reset();
+    first_sequence_ = 1;
+  }
   retry_state_ = {};
   if (has_expired_while_idle && renews_session_) {
     for (PendingWrite& write : writes_) write.may_be_applied = false;
@@ -262,7 +270,7 @@ void WriteSession::ResolveFailure() {
   for (PendingWrite& write : std::exchange(writes_, {})) {
     if (write.state == State::kAcknowledged || transport_->is_closed()) continue;
     may_be_applied = may_be_applied && write.may_be_applied;
-    write.callback(Error{may_be_applied ? wire::OUTCOME_UNKNOWN : error.code, error.message});
+    write.callback(may_be_applied ? Error{wire::OUTCOME_UNKNOWN, error.message} : error);
   }
 }
 

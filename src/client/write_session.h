@@ -37,10 +37,12 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     std::string parameters;  // Of the URL, after session and sequence.
     size_t update_count = 0;
     bool is_bulk = false;
+    bool is_divisible = false;
     State state = State::kWaiting;
     bool may_be_applied = false;
     // Between two bulk runs, repeating the later writes would send at full rate for seconds.
     bool awaits_next_run = false;
+    SizeRefusalTimer size_refusals;
   };
 
   struct Failure {

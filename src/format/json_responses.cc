@@ -125,6 +125,8 @@ Error DecodeError(const json::value& document) {
   Error error{.message = std::string(GetString(object, "message"))};
   // An unknown code stays INTERNAL.
   wire::ErrorCode_Parse(boost::to_upper_copy(std::string(GetString(object, "code"))), &error.code);
+  if (const json::value* flag = object.as_object().if_contains("is_size_refusal"))
+    error.is_size_refusal = flag->as_bool();
   return error;
 }
 
@@ -341,7 +343,8 @@ std::string GetErrorCodeName(wire::ErrorCode code) {
 }
 
 std::string FormatError(const Error& error) {
-  const json::object fields = {{"code", GetErrorCodeName(error.code)}, {"message", error.message}};
+  json::object fields = {{"code", GetErrorCodeName(error.code)}, {"message", error.message}};
+  if (error.is_size_refusal) fields["is_size_refusal"] = *error.is_size_refusal;
   return fmt::format("{{\"error\":{}}}\n", json::serialize(fields));
 }
 

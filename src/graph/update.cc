@@ -105,12 +105,12 @@ std::vector<Update> DecodeUpdates(std::string_view encoded) {
   return updates;
 }
 
-size_t CountEncodedPuts(std::string_view encoded) {
-  size_t put_count = 0;
+void VisitEncodedUpdates(std::string_view encoded,
+                         const std::function<void(Operation, LinkId)>& visit) {
   while (!encoded.empty()) {
-    put_count += static_cast<Operation>(PopUpdate(encoded).front()) == Operation::kPut ? 1 : 0;
+    const std::string_view bytes = PopUpdate(encoded);
+    visit(static_cast<Operation>(bytes.front()), LinkId(ReadField(bytes, 0)));
   }
-  return put_count;
 }
 
 bool EncodesOnlyPuts(std::string_view encoded) {

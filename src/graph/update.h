@@ -1,6 +1,7 @@
 // Updates, their effect on one link, and their encoding in the log and on the network.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -88,7 +89,8 @@ void AppendDecodedUpdates(std::string_view encoded, std::vector<Update>& output)
 void AppendUpdatesBySlot(std::string_view encoded, std::span<std::string> slot_updates);
 void AppendUpdatesOfSlot(std::string_view encoded, Slot slot, std::string& output);
 std::vector<Update> DecodeUpdates(std::string_view encoded);
-size_t CountEncodedPuts(std::string_view encoded);
+void VisitEncodedUpdates(std::string_view encoded,
+                         const std::function<void(Operation, LinkId)>& visit);
 bool EncodesOnlyPuts(std::string_view encoded);
 bool EncodesAnyPut(std::string_view encoded);
 // For untrusted input, which the functions above do not accept. Returns the number of updates.

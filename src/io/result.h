@@ -3,6 +3,7 @@
 
 #include <boost/system/result.hpp>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "wire/error.pb.h"
@@ -12,6 +13,9 @@ namespace spantree {
 struct Error {
   wire::ErrorCode code = wire::INTERNAL;
   std::string message;
+  // For MEMORY_FULL: true if a node lacks the memory for a request of this size, so that a smaller
+  // one helps, and false if it is full. Release 0.2.0 does not send it.
+  std::optional<bool> is_size_refusal;
 };
 
 // Test it as a bool, then use `*result` or `result.error()`.

@@ -9,10 +9,23 @@ constexpr Duration kTimeoutExtension = std::chrono::milliseconds(100);
 
 }  // namespace
 
+wire::Error EncodeWireError(const Error& error) {
+  wire::Error encoded;
+  encoded.set_code(error.code);
+  encoded.set_message(error.message);
+  if (error.is_size_refusal) encoded.set_is_size_refusal(*error.is_size_refusal);
+  return encoded;
+}
+
+Error DecodeWireError(const wire::Error& encoded) {
+  Error error{encoded.code(), encoded.message()};
+  if (encoded.has_is_size_refusal()) error.is_size_refusal = encoded.is_size_refusal();
+  return error;
+}
+
 wire::Message MakeErrorMessage(const Error& error) {
   wire::Message message;
-  message.mutable_error()->set_code(error.code);
-  message.mutable_error()->set_message(error.message);
+  *message.mutable_error() = EncodeWireError(error);
   return message;
 }
 
@@ -87,7 +100,7 @@ bool Rpc::HandleReply(wire::Message& message) {
   const uint64_t request_id = message.reply_to();
   if (request_id == 0) return false;
   if (message.has_error()) {
-    Complete(request_id, Error{message.error().code(), message.error().message()});
+    Complete(request_id, DecodeWireError(message.error()));
   } else {
     Complete(request_id, std::move(message));
   }

@@ -19,6 +19,8 @@ struct Caller {
   uint64_t request_id = 0;
 };
 
+wire::Error EncodeWireError(const Error& error);
+Error DecodeWireError(const wire::Error& encoded);
 wire::Message MakeErrorMessage(const Error& error);
 
 class Rpc {

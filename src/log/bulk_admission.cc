@@ -81,10 +81,6 @@ void BulkAdmission::RecordDelta(const LogHeader& delta, bool is_bulk_delta) {
   if (run_->has_ended_early) StartBackoff(delta.log_time);
 }
 
-bool BulkAdmission::IsExemptFromBacklogLimit(BulkRole requested_role) const {
-  return IsRunOpen() && (requested_role == BulkRole::kNone || run_->end_version < version_limit_);
-}
-
 void BulkAdmission::RecordEntry(const LogHeader& entry, BulkRole role) {
   if (role == BulkRole::kNone) return;
   if (role == BulkRole::kStart || !run_) {

@@ -31,16 +31,12 @@ class BulkAdmission {
   BulkRole AdmitEntry(const LogHeader& entry, BulkRole requested_role, Duration log_time);
 
   void RecordDelta(const LogHeader& delta, bool is_bulk_delta);
-  // The replicas have the memory for the puts through `version`.
-  void SetVersionLimit(Version version) { version_limit_ = version; }
   // No truncation comes while the log is retained, so bulk requests then take ordinary epochs.
   void SetLogRetained(bool is_retained) { is_log_retained_ = is_retained; }
 
   bool IsRunOpen() const;
   // True from the end of the latest run until its epoch is committed.
   bool IsRunAwaitingEpoch() const;
-  // A run's puts await its one epoch, and so does the write that ends it.
-  bool IsExemptFromBacklogLimit(BulkRole requested_role) const;
   // True if the latest run ends at or after `version`.
   bool HasRunAtOrAfter(Version version) const { return run_ && run_->end_version >= version; }
   // The end of the latest bulk_backoff, in log time.
@@ -71,7 +67,6 @@ class BulkAdmission {
   std::optional<Run> run_;     // The latest.
   Duration quiet_end_time_{};  // In log time.
   Duration backoff_end_time_{};
-  Version version_limit_;
   bool is_log_retained_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/ids.h"
+#include "graph/update_counts.h"
 #include "io/runtime.h"
 
 namespace spantree {
@@ -27,19 +28,18 @@ struct RelayOptions {
   uint64_t GetMaxStreamBytes() const { return max_cache_bytes / 2; }
 };
 
-// `node` has the memory for `put_count` puts after `accounted_version`.
+// `node` has `byte_count` free for the puts after `accounted_version`.
 struct PutBudget {
   Version accounted_version;
-  uint64_t put_count = 0;
+  uint64_t byte_count = 0;
   NodeId node = 0;
   bool is_losing_replica = false;
   bool is_serving = true;  // False if the replica is silent or lags: no newer budget is due.
-};
+  std::function<uint64_t(const UpdateCounts&)> compute_bytes = &UpdateCounts::put_count;
 
-// The stored updates that a node's report has not allowed for.
-struct PendingUpdates {
-  uint64_t update_count = 0;
-  uint64_t put_count = 0;
+  bool HasMemoryFor(const UpdateCounts& counts) const {
+    return compute_bytes(counts) <= byte_count;
+  }
 };
 
 // How large a request `node` can apply. An epoch is never smaller than a request.
@@ -47,20 +47,23 @@ struct EpochBudget {
   NodeId node = 0;
   // Absent if the node has no current report, so that the budget may soon rise.
   std::optional<Version> accounted_version;
-  // The node's PutBudget covers the epoch of up to kUpdatesPerBatch updates that are all puts.
-  bool admits_put_batches = false;
-  // Returns `update_count` if the node has the memory for it, and otherwise the most that it has.
-  std::function<uint64_t(uint64_t update_count, PendingUpdates pending)> limit_update_count;
+  // `pending` are the stored updates that the node's report has not allowed for.
+  std::function<bool(const UpdateCounts& request, const UpdateCounts& pending)> has_memory_for;
 };
 
-// How many puts the replicas have the memory for. A stored put can never be refused, so a replica
-// that lacks its memory would fail again at each start.
+// Which updates the replicas have the memory for. A stored update can never be refused, so a
+// replica that lacks its memory would fail again at each start.
 struct PutLimit {
   std::vector<PutBudget> budgets;
   bool is_complete = false;  // The forest and each slot have a budget of a serving replica.
-  uint64_t fallback_put_count = UINT64_MAX;  // The puts that may await their epoch otherwise.
-  NodeId fallback_node = 0;                  // Its memory determines fallback_put_count.
+  // Otherwise these limit the puts that await their epoch. They have no accounted_version.
+  std::vector<PutBudget> fallback_budgets;
+  // A bulk run has no backlog limit within these. Absent while the forest or a slot has no report.
+  std::optional<std::vector<PutBudget>> bulk_run_budgets;
   std::vector<EpochBudget> epoch_budgets;
+  // Every forest replica holds the updates that await their epoch, except those of a bulk run.
+  uint64_t max_backlog_update_count = UINT64_MAX;
+  uint32_t slot_count = 1;  // To which the budgets' UpdateCounts refer.
 };
 
 struct LogOptions {

@@ -145,11 +145,6 @@ void LogService::SetOutageRefusal(std::optional<Error> refusal) {
       [&](Sequencer& sequencer) { sequencer.SetOutageRefusal(std::move(refusal)); });
 }
 
-void LogService::SetBulkVersionLimit(Version version) {
-  if (!replica_) return;
-  replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetBulkVersionLimit(version); });
-}
-
 void LogService::ChangeMembers(const std::vector<NodeId>& target, uint32_t max_lost_disk_count) {
   if (!replica_) return;
   replica_->UseRaft(

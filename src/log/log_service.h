@@ -95,8 +95,6 @@ class LogService {
   bool HandOverLeadership();
   // Then call this until it returns false, and exit. See raft/raft_handover.cc.
   bool HandOverToken();
-  // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
-  void SetBulkVersionLimit(Version version);
   void SetPutLimit(PutLimit limit);
   // Says that a failed replica without a substitute prevents truncation.
   void SetLogRetained(bool is_retained);

@@ -104,16 +104,33 @@ std::vector<Update> DecodePayload(std::string_view payload) {
   return updates;
 }
 
-uint64_t CountPayloadPuts(std::string_view payload) {
-  if (!payload.starts_with(kPackedMarker)) return CountEncodedPuts(payload);
-  ColumnReader reader(payload.substr(1));
-  const size_t update_count = reader.ReadCount();
-  reader.ReadValue();  // The exponent of the costs.
-  uint64_t put_count = 0;
-  reader.ReadColumn(update_count, [&](size_t /*index*/, uint64_t value) {
-    put_count += value == static_cast<uint8_t>(Operation::kPut) ? 1 : 0;
-  });
-  return put_count;
+UpdateCounts CountPayloadUpdates(std::string_view payload, uint32_t slot_count) {
+  UpdateCounts counts;
+  std::vector<uint32_t> slot_update_counts(slot_count);
+  const auto count_operation = [&](Operation operation) {
+    counts.put_count += operation == Operation::kPut ? 1 : 0;
+    counts.delete_count += operation == Operation::kDelete ? 1 : 0;
+  };
+  const auto count_link = [&](LinkId id) { ++slot_update_counts[GetSlotIndex(id, slot_count)]; };
+  if (payload.starts_with(kPackedMarker)) {
+    ColumnReader reader(payload.substr(1));
+    counts.update_count = reader.ReadCount();
+    reader.ReadValue();  // The exponent of the costs.
+    reader.ReadColumn(counts.update_count, [&](size_t /*index*/, uint64_t value) {
+      count_operation(static_cast<Operation>(value));
+    });
+    reader.ReadColumn(counts.update_count,
+                      [&](size_t /*index*/, uint64_t value) { count_link(LinkId(value)); });
+  } else {
+    VisitEncodedUpdates(payload, [&](Operation operation, LinkId id) {
+      ++counts.update_count;
+      count_operation(operation);
+      count_link(id);
+    });
+  }
+  counts.slot_update_count = std::ranges::max(slot_update_counts);
+  counts.slot_put_count = std::min(counts.put_count, counts.slot_update_count);
+  return counts;
 }
 
 }  // namespace spantree

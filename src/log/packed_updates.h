@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "graph/update.h"
+#include "graph/update_counts.h"
 
 namespace spantree {
 
@@ -17,7 +18,7 @@ std::string PackUpdates(std::string encoded_updates);
 // The inverse of PackUpdates.
 std::string UnpackUpdates(std::string payload);
 std::vector<Update> DecodePayload(std::string_view payload);
-// Reads only the operations.
-uint64_t CountPayloadPuts(std::string_view payload);
+// Reads only the operations and the link ids of a packed payload.
+UpdateCounts CountPayloadUpdates(std::string_view payload, uint32_t slot_count);
 
 }  // namespace spantree

@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "graph/update.h"
 
 namespace spantree {
 namespace {
 
-constexpr size_t kMaxRequestCount = 1 << 18;        // 4 MiB.
+constexpr size_t kMaxRequestCount = 1 << 18;        // 6 MiB.
 constexpr uint64_t kMinUpdatesPerRequest = 10'000;  // Even the fullest node can delete links.
 
 Error MakePendingPutsError(NodeId node, uint64_t pending_count) {
@@ -19,12 +20,27 @@ Error MakePendingPutsError(NodeId node, uint64_t pending_count) {
                       node, pending_count)};
 }
 
-Error MakeUnavailableReplicaError(const PutBudget& budget) {
+Error MakeUnavailableReplicaError(NodeId node, uint64_t put_count) {
   return {
       wire::OVERLOADED,
       fmt::format("node {} lags or does not report, and its last report had the memory for only "
                   "{} puts; if this persists, give that node more memory",
-                  budget.node, budget.put_count)};
+                  node, put_count)};
+}
+
+// The clients of release 0.2.0 recognize it by the words "smaller request".
+Error MakeSizeRefusal(std::string_view request_size, NodeId node, uint64_t max_count) {
+  return {wire::MEMORY_FULL,
+          fmt::format("the request has {}, but node {} has the memory for {} at once; give it more "
+                      "memory, or send smaller requests (--batch-rows)",
+                      request_size, node, max_count),
+          /*is_size_refusal=*/true};
+}
+
+// The most puts that `budget` has the memory for, in the proportions of `counts`.
+uint64_t FindMaxPutCount(const PutBudget& budget, const UpdateCounts& counts) {
+  const auto fits = [&](const UpdateCounts& scaled) { return budget.HasMemoryFor(scaled); };
+  return counts.ScaleTo(FindMaxUpdateCount(counts, fits)).put_count;
 }
 
 }  // namespace
@@ -36,9 +52,9 @@ Error MakeMovingReplicaError(NodeId node) {
                       node)};
 }
 
-std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader& last,
+std::optional<Error> PutAdmission::CheckPuts(const UpdateCounts& request, const LogHeader& last,
                                              Version gap_end) const {
-  if (put_count == 0) return std::nullopt;
+  if (request.put_count == 0) return std::nullopt;
   bool is_complete = limit_.is_complete;
   for (const PutBudget& budget : limit_.budgets) {
     // A budget from before a version gap is as good as none.
@@ -46,28 +62,30 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader
       is_complete = false;
       continue;
     }
-    const uint64_t pending_count = CountPutsAfter(budget.accounted_version, last.version);
-    if (pending_count + put_count <= budget.put_count) continue;
+    const UpdateCounts pending = CountUpdatesAfter(budget.accounted_version, last.version);
+    if (budget.HasMemoryFor(pending + request)) continue;
     if (budget.is_losing_replica) return MakeMovingReplicaError(budget.node);
     // The budget of a silent replica expires, and then the same request is accepted.
-    if (!budget.is_serving) return MakeUnavailableReplicaError(budget);
+    if (!budget.is_serving)
+      return MakeUnavailableReplicaError(budget.node, FindMaxPutCount(budget, pending + request));
     // The report may include the memory that the epochs of the pending puts will release.
-    if (put_count <= budget.put_count + pending_count)
-      return MakePendingPutsError(budget.node, pending_count);
-    return Error{wire::MEMORY_FULL,
-                 fmt::format("the request has {} puts, but node {} has the memory for {} at once; "
-                             "give it more memory, or send smaller requests (--batch-rows)",
-                             put_count, budget.node, budget.put_count)};
+    if (budget.compute_bytes(request) <= budget.byte_count + budget.compute_bytes(pending))
+      return MakePendingPutsError(budget.node, pending.put_count);
+    return MakeSizeRefusal(fmt::format("{} puts", request.put_count), budget.node,
+                           FindMaxPutCount(budget, request));
   }
   if (is_complete) return std::nullopt;
-  const uint64_t pending_count = CountPutsWithoutEpoch(last, gap_end);
-  if (pending_count + put_count > limit_.fallback_put_count)
-    return MakePendingPutsError(limit_.fallback_node, pending_count);
+  const UpdateCounts pending = CountUpdatesWithoutEpoch(last, gap_end);
+  for (const PutBudget& budget : limit_.fallback_budgets) {
+    if (!budget.HasMemoryFor(pending + request))
+      return MakePendingPutsError(budget.node, pending.put_count);
+  }
   return std::nullopt;
 }
 
-std::optional<Error> PutAdmission::CheckRequestSize(uint64_t update_count, uint64_t put_count,
+std::optional<Error> PutAdmission::CheckRequestSize(const UpdateCounts& request,
                                                     const LogHeader& last, Version gap_end) const {
+  const uint64_t update_count = request.update_count;
   if (update_count <= kMinUpdatesPerRequest) return std::nullopt;
   // The nodes' reserves allow for a batch behind any backlog.
   const bool is_batch = update_count <= kUpdatesPerBatch;
@@ -75,23 +93,19 @@ std::optional<Error> PutAdmission::CheckRequestSize(uint64_t update_count, uint6
   uint64_t max_count = update_count;
   NodeId smallest_node = 0;
   for (const EpochBudget& budget : limit_.epoch_budgets) {
-    if (is_batch && put_count >= update_count && budget.admits_put_batches) continue;
+    const auto fits = [&](const UpdateCounts& counts) { return budget.has_memory_for(counts, {}); };
     if (!budget.accounted_version) {
-      if (is_batch || budget.limit_update_count(update_count, {}) == update_count) continue;
+      if (is_batch || fits(request)) continue;
       refusal = {wire::OVERLOADED,
                  fmt::format("node {} has not reported the free memory for {} updates at once",
                              budget.node, update_count)};
       continue;
     }
-    const Version version = std::max(*budget.accounted_version, gap_end);
-    PendingUpdates pending;
-    if (!is_batch) {
-      pending = {last.version - std::min(version, last.version),
-                 CountPutsAfter(version, last.version)};
-    }
-    if (budget.limit_update_count(update_count, pending) == update_count) continue;
-    const uint64_t count =
-        std::max(budget.limit_update_count(update_count, {}), kMinUpdatesPerRequest);
+    const UpdateCounts pending =
+        is_batch ? UpdateCounts()
+                 : CountUpdatesAfter(std::max(*budget.accounted_version, gap_end), last.version);
+    if (budget.has_memory_for(request, pending)) continue;
+    const uint64_t count = std::max(FindMaxUpdateCount(request, fits), kMinUpdatesPerRequest);
     // The report may include the memory that the epochs of the pending updates will release.
     if (update_count <= count + pending.update_count) {
       refusal = {wire::OVERLOADED,
@@ -104,46 +118,64 @@ std::optional<Error> PutAdmission::CheckRequestSize(uint64_t update_count, uint6
     }
   }
   if (max_count == update_count) return refusal;
-  return Error{wire::MEMORY_FULL,
-               fmt::format("the request has {} updates, but node {} has the memory for {} at once; "
-                           "give it more memory, or send smaller requests (--batch-rows)",
-                           update_count, smallest_node, max_count)};
+  return MakeSizeRefusal(fmt::format("{} updates", update_count), smallest_node, max_count);
 }
 
-bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const LogHeader& last, Version gap_end,
-                                     bool is_waiting) const {
-  const std::optional<Error> refusal = CheckPuts(put_count, last, gap_end);
+bool PutAdmission::AwaitsOnlyReports(const UpdateCounts& request, const LogHeader& last,
+                                     Version gap_end, bool is_waiting) const {
+  const std::optional<Error> refusal = CheckPuts(request, last, gap_end);
   if (!refusal || (refusal->code != wire::OVERLOADED && !is_waiting)) return false;
   for (const PutBudget& budget : limit_.budgets) {
-    const bool is_exceeded =
-        CountPutsAfter(budget.accounted_version, last.version) + put_count > budget.put_count;
-    if (budget.is_losing_replica || (is_exceeded && !budget.is_serving)) return false;
+    if ((budget.is_losing_replica || !budget.is_serving) &&
+        !budget.HasMemoryFor(CountUpdatesAfter(budget.accounted_version, last.version) + request))
+      return false;
   }
-  const uint64_t pending_count = CountPutsWithoutEpoch(last, gap_end);
+  const UpdateCounts pending = CountUpdatesWithoutEpoch(last, gap_end);
   // A report from during an epoch has too low a budget, which the next one corrects. So the current
   // budgets decide only if the backlog is at least as large as the request.
-  if (pending_count < put_count) return true;
-  const auto is_sufficient = [&](uint64_t count) { return pending_count + put_count <= count; };
-  return std::ranges::all_of(limit_.budgets, is_sufficient, &PutBudget::put_count) &&
-         (limit_.is_complete || is_sufficient(limit_.fallback_put_count));
+  if (pending.put_count < request.put_count) return true;
+  const auto is_sufficient = [&](const PutBudget& budget) {
+    return budget.HasMemoryFor(pending + request);
+  };
+  return std::ranges::all_of(limit_.budgets, is_sufficient) &&
+         (limit_.is_complete || std::ranges::all_of(limit_.fallback_budgets, is_sufficient));
 }
 
-void PutAdmission::RecordRequest(const LogHeader& entry, uint64_t put_count) {
-  if (put_count >= entry.update_count) return;
+bool PutAdmission::HasMemoryForBulkRun(const LogHeader& last) const {
+  return limit_.bulk_run_budgets &&
+         std::ranges::all_of(*limit_.bulk_run_budgets, [&](const PutBudget& budget) {
+           return budget.compute_bytes(CountUpdatesAfter(budget.accounted_version, last.version)) <
+                  budget.byte_count;
+         });
+}
+
+void PutAdmission::RecordRequest(const LogHeader& entry, const UpdateCounts& request) {
+  if (std::exchange(slot_count_, limit_.slot_count) != limit_.slot_count) {
+    totals_.other_slot_put_count = 0;
+    for (Request& earlier : requests_) earlier.earlier_totals.other_slot_put_count = 0;
+  }
+  if (request.slot_put_count == request.update_count) return;
   if (requests_.size() == kMaxRequestCount) requests_.pop_front();
-  requests_.push_back({entry.version, non_put_count_});
-  non_put_count_ += entry.update_count - put_count;
+  requests_.push_back({entry.version, totals_});
+  totals_.non_put_count += request.update_count - request.put_count;
+  totals_.other_slot_put_count += request.put_count - request.slot_put_count;
 }
 
-uint64_t PutAdmission::CountPutsAfter(Version version, Version last_version) const {
-  const uint64_t update_count = last_version - std::min(version, last_version);
+UpdateCounts PutAdmission::CountUpdatesAfter(Version version, Version last_version) const {
+  UpdateCounts counts = UpdateCounts::MakeWorstCase(last_version - std::min(version, last_version));
   const auto first = std::ranges::upper_bound(requests_, version, {}, &Request::last_version);
-  if (first == requests_.end()) return update_count;
-  return update_count - std::min(update_count, non_put_count_ - first->earlier_non_put_count);
+  if (first == requests_.end()) return counts;
+  const Totals& earlier = first->earlier_totals;
+  counts.put_count -= std::min(counts.put_count, totals_.non_put_count - earlier.non_put_count);
+  const uint64_t other_count = slot_count_ == limit_.slot_count
+                                   ? totals_.other_slot_put_count - earlier.other_slot_put_count
+                                   : 0;
+  counts.slot_put_count = counts.put_count - std::min(counts.put_count, other_count);
+  return counts;
 }
 
-uint64_t PutAdmission::CountPutsWithoutEpoch(const LogHeader& last, Version gap_end) const {
-  return CountPutsAfter(std::max(last.epoch_version, gap_end), last.version);
+UpdateCounts PutAdmission::CountUpdatesWithoutEpoch(const LogHeader& last, Version gap_end) const {
+  return CountUpdatesAfter(std::max(last.epoch_version, gap_end), last.version);
 }
 
 }  // namespace spantree

@@ -18,35 +18,45 @@ class PutAdmission {
  public:
   explicit PutAdmission(const PutLimit& limit) : limit_(limit) {}
 
-  // Returns the refusal of a request with `put_count` puts that would follow the entry `last`.
-  // `gap_end` is the result of GetGapEnd.
-  std::optional<Error> CheckPuts(uint64_t put_count, const LogHeader& last, Version gap_end) const;
+  // Returns the refusal of the puts of `request`, which would follow the entry `last`. `gap_end`
+  // is the result of GetGapEnd.
+  std::optional<Error> CheckPuts(const UpdateCounts& request, const LogHeader& last,
+                                 Version gap_end) const;
   // The same for a request whose epoch needs too much memory.
-  std::optional<Error> CheckRequestSize(uint64_t update_count, uint64_t put_count,
-                                        const LogHeader& last, Version gap_end) const;
+  std::optional<Error> CheckRequestSize(const UpdateCounts& request, const LogHeader& last,
+                                        Version gap_end) const;
   // True if CheckPuts refuses that request, and the cause is the age of the replicas' reports,
   // not a backlog or a replica that moves or does not serve. If `is_waiting`, an earlier call has
   // returned true for the request, and MEMORY_FULL also counts: the first report after an epoch can
   // precede the release of its memory.
-  bool AwaitsOnlyReports(uint64_t put_count, const LogHeader& last, Version gap_end,
+  bool AwaitsOnlyReports(const UpdateCounts& request, const LogHeader& last, Version gap_end,
                          bool is_waiting) const;
+  // True if the puts through the entry `last` are within PutLimit::bulk_run_budgets.
+  bool HasMemoryForBulkRun(const LogHeader& last) const;
   // Call it for each request that is appended.
-  void RecordRequest(const LogHeader& entry, uint64_t put_count);
+  void RecordRequest(const LogHeader& entry, const UpdateCounts& request);
 
  private:
-  // A request with a delete or a reprice.
+  // By how much the counts of all recorded requests are below UpdateCounts::MakeWorstCase.
+  struct Totals {
+    uint64_t non_put_count = 0;
+    uint64_t other_slot_put_count = 0;  // The sum of put_count - slot_put_count.
+  };
+  // A request that has changed the Totals.
   struct Request {
     Version last_version;
-    uint64_t earlier_non_put_count = 0;
+    Totals earlier_totals;
   };
 
-  // An upper bound: each update of an earlier term, or of an evicted Request, counts as a put.
-  uint64_t CountPutsAfter(Version version, Version last_version) const;
-  uint64_t CountPutsWithoutEpoch(const LogHeader& last, Version gap_end) const;
+  // An upper bound: the updates of an earlier term, or of an evicted Request, count as puts of one
+  // slot.
+  UpdateCounts CountUpdatesAfter(Version version, Version last_version) const;
+  UpdateCounts CountUpdatesWithoutEpoch(const LogHeader& last, Version gap_end) const;
 
   const PutLimit& limit_;
   std::deque<Request> requests_;
-  uint64_t non_put_count_ = 0;
+  Totals totals_;
+  uint32_t slot_count_ = 0;  // To which other_slot_put_count refers.
 };
 
 }  // namespace spantree

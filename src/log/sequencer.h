@@ -39,7 +39,6 @@ class Sequencer {
   void HandleBoundsRequest(const Caller& caller, const wire::BoundsRequest& request);
   void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
-  void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
   bool IsBetweenBulkRuns() const { return bulk_admission_.IsBetweenRuns(); }
   // A large request may fit once the nodes have released their free pages.
   bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < release_end_time_; }
@@ -59,10 +58,11 @@ class Sequencer {
   struct QueuedWrite {
     Caller caller;
     wire::WriteProposal write;
-    uint64_t put_count = 0;
     size_t byte_count = 0;
     TimePoint deadline;
     bool is_waiting = false;  // MustAwaitReports has returned true for it.
+    UpdateCounts counts;
+    uint32_t slot_count = 0;  // To which `counts` refer, or 0 until they are known.
   };
   // A write that has overtaken a predecessor in its session.
   struct EarlyWrite {
@@ -139,16 +139,16 @@ class Sequencer {
   // sequencer_writes.cc
   void EnqueueWrite(const Caller& caller, wire::WriteProposal write);
   // Returns true while the request should wait for the reports that follow the release.
-  bool RequestFreePages(uint64_t update_count, uint64_t put_count);
+  bool RequestFreePages(const UpdateCounts& counts);
   bool MustAwaitReports(const QueuedWrite& queued);
   void HandleQueuedWrites();
   void RefuseQueuedWrites();
-  void HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
+  void HandleWrite(const Caller& caller, wire::WriteProposal write, const UpdateCounts& counts);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);
   // Names what `write` would store besides its updates, but its sequence has not. Empty if nothing.
   std::string_view FindUnstoredEffect(const wire::WriteProposal& write) const;
-  std::optional<Error> CheckAdmission(const wire::WriteProposal& write, uint64_t put_count);
-  void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
+  std::optional<Error> CheckAdmission(const wire::WriteProposal& write, const UpdateCounts& counts);
+  void AppendWrite(const Caller& caller, wire::WriteProposal write, const UpdateCounts& counts,
                    std::string new_site_names);
   void ReplyToWrite(const Caller& caller, const wire::WriteProposal& write, VersionRange versions);
   void AcknowledgeCommittedWrite(const Caller& caller, const wire::CommittedWrite& write);

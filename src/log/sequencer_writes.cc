@@ -36,23 +36,21 @@ std::string JoinPayload(std::string_view prefix, std::string_view body) {
 }  // namespace
 
 void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
-  const uint64_t put_count = CountPayloadPuts(write.encoded_updates());
   const size_t byte_count = sizeof(QueuedWrite) + write.ByteSizeLong();
   const TimePoint deadline = rpc_.runtime().GetTime() + kReportWaitTimeout;
   queued_write_bytes_ += byte_count;
-  queued_writes_.push_back({caller, std::move(write), put_count, byte_count, deadline});
+  queued_writes_.push_back({caller, std::move(write), byte_count, deadline});
 }
 
-bool Sequencer::RequestFreePages(uint64_t update_count, uint64_t put_count) {
+bool Sequencer::RequestFreePages(const UpdateCounts& counts) {
   // A node keeps its free pages released as far as a batch needs the memory.
-  if (update_count <= kUpdatesPerBatch) return false;
+  if (counts.update_count <= kUpdatesPerBatch) return false;
   const LogState& tail = UpdateTailState();
   const LogHeader& last = tail.last_header();
   const Version gap_end = GetGapEnd(tail.restore().lost_versions());
-  const std::optional<Error> size_refusal =
-      put_admission_.CheckRequestSize(update_count, put_count, last, gap_end);
+  const std::optional<Error> size_refusal = put_admission_.CheckRequestSize(counts, last, gap_end);
   const std::optional<Error> refusal =
-      size_refusal ? size_refusal : put_admission_.CheckPuts(put_count, last, gap_end);
+      size_refusal ? size_refusal : put_admission_.CheckPuts(counts, last, gap_end);
   // Without a backlog, only the age of the reports can delay a large request.
   const bool awaits_reports = size_refusal && last.version - last.epoch_version < kUpdatesPerBatch;
   if (!refusal || (refusal->code != wire::MEMORY_FULL && !awaits_reports)) return false;
@@ -64,10 +62,10 @@ bool Sequencer::RequestFreePages(uint64_t update_count, uint64_t put_count) {
 
 bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
   if (put_refusal_ || outage_refusal_) return false;
-  if (RequestFreePages(queued.write.update_count(), queued.put_count)) return true;
+  if (RequestFreePages(queued.counts)) return true;
   if (has_report_wait_expired_) return false;
   const LogState& tail = UpdateTailState();
-  if (!put_admission_.AwaitsOnlyReports(queued.put_count, tail.last_header(),
+  if (!put_admission_.AwaitsOnlyReports(queued.counts, tail.last_header(),
                                         GetGapEnd(tail.restore().lost_versions()),
                                         queued.is_waiting) ||
       CheckStorage()) {
@@ -81,7 +79,12 @@ bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
 
 void Sequencer::HandleQueuedWrites() {
   while (!queued_writes_.empty()) {
-    if (QueuedWrite& first = queued_writes_.front(); MustAwaitReports(first)) {
+    QueuedWrite& first = queued_writes_.front();
+    if (const uint32_t slot_count = options_.put_limit.slot_count; first.slot_count != slot_count) {
+      first.counts = CountPayloadUpdates(first.write.encoded_updates(), slot_count);
+      first.slot_count = slot_count;
+    }
+    if (MustAwaitReports(first)) {
       first.is_waiting = true;
       if (queued_write_bytes_ - first.byte_count <= kMaxQueuedWriteBytes &&
           rpc_.runtime().GetTime() < first.deadline)
@@ -92,7 +95,7 @@ void Sequencer::HandleQueuedWrites() {
     queued_writes_.pop_front();
     queued_write_bytes_ -= queued.byte_count;
     const SessionId session(queued.write.session());
-    HandleWrite(queued.caller, std::move(queued.write), queued.put_count);
+    HandleWrite(queued.caller, std::move(queued.write), queued.counts);
     ResumeEarlyWrites(session);
   }
 }
@@ -108,9 +111,10 @@ void Sequencer::RefuseQueuedWrites() {
   queued_write_bytes_ = 0;
 }
 
-void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count) {
+void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write,
+                            const UpdateCounts& counts) {
   if (write.has_session() && !CheckSequence(caller, write)) return;
-  if (const std::optional<Error> error = CheckAdmission(write, put_count)) {
+  if (const std::optional<Error> error = CheckAdmission(write, counts)) {
     RecordSessionUse(SessionId(write.session()));
     return rpc_.ReplyWithError(caller, *error);
   }
@@ -121,7 +125,7 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write, uin
   if (const auto error = CheckWriteAgainstCatalog(write)) return RefuseFinally(caller, *error);
   Result<std::string> new_site_names = AdmitSiteNames(write.site_names(), write.look_alike_keys());
   if (!new_site_names) return RefuseFinally(caller, new_site_names.error());
-  AppendWrite(caller, std::move(write), put_count, std::move(*new_site_names));
+  AppendWrite(caller, std::move(write), counts, std::move(*new_site_names));
 }
 
 // Returns true if `write` is new and within its session's window. Otherwise it answers `caller`.
@@ -178,7 +182,7 @@ std::string_view Sequencer::FindUnstoredEffect(const wire::WriteProposal& write)
 }
 
 std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
-                                               uint64_t put_count) {
+                                               const UpdateCounts& counts) {
   if (std::optional<Error> error = CheckStorage()) return error;
   const LogHeader last = GetLastLogHeader(raft_.log());
   if (static_cast<BulkRole>(write.bulk_role()) == BulkRole::kContinuation &&
@@ -193,24 +197,27 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
   }
   const Version gap_end = GetGapEnd(tail_.restore().lost_versions());
   const uint64_t backlog_updates = last.version - std::max(last.epoch_version, gap_end);
-  const uint64_t max_update_count = backlog_limit_.GetMaxUpdateCount();
+  const uint64_t max_update_count = std::min(
+      backlog_limit_.GetMaxUpdateCount(),
+      bulk_admission_.IsRunOpen() ? UINT64_MAX : options_.put_limit.max_backlog_update_count);
+  // A run's puts await its one epoch, and so does the write that ends it.
   if (backlog_updates > max_update_count &&
-      !bulk_admission_.IsExemptFromBacklogLimit(static_cast<BulkRole>(write.bulk_role()))) {
+      !(bulk_admission_.IsRunOpen() &&
+        (write.bulk_role() == 0 || put_admission_.HasMemoryForBulkRun(last)))) {
     return Error{wire::OVERLOADED,
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};
   }
-  if (auto error = put_admission_.CheckRequestSize(write.update_count(), put_count, last, gap_end))
-    return error;
+  if (auto error = put_admission_.CheckRequestSize(counts, last, gap_end)) return error;
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;
-  if (put_refusal_ && put_count > 0) return put_refusal_;
-  return put_admission_.CheckPuts(put_count, last, gap_end);
+  if (put_refusal_ && counts.put_count > 0) return put_refusal_;
+  return put_admission_.CheckPuts(counts, last, gap_end);
 }
 
-void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
-                            std::string new_site_names) {
+void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write,
+                            const UpdateCounts& counts, std::string new_site_names) {
   const LogHeader last = GetLastLogHeader(raft_.log());
   const VersionRange versions = {last.version + 1, last.version + write.update_count()};
   LogHeader header = MakeNextHeader(kUpdatesEntry, write.payload_hash());
@@ -230,9 +237,9 @@ void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uin
   if (write.update_count() > 0) {
     header.bulk_role =
         bulk_admission_.AdmitEntry(header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
-    put_admission_.RecordRequest(header, put_count);
+    put_admission_.RecordRequest(header, counts);
   }
-  if (put_count > 0 && queued_writes_.empty()) has_report_wait_expired_ = false;
+  if (counts.put_count > 0 && queued_writes_.empty()) has_report_wait_expired_ = false;
   AppendEntry(header, std::move(payload));
   ReplyToWrite(caller, write, versions);
 }
@@ -288,8 +295,9 @@ void Sequencer::ResumeEarlyWrites(SessionId session) {
     const uint64_t next_sequence = tail_.sessions().at(session).last_sequence + 1;
     if (next == early_writes_.end() || next->first > std::pair(session, next_sequence)) return;
     EarlyWrite early_write = TakeEarlyWrite(next);
-    const uint64_t put_count = CountPayloadPuts(early_write.write.encoded_updates());
-    HandleWrite(early_write.caller, std::move(early_write.write), put_count);
+    const UpdateCounts counts =
+        CountPayloadUpdates(early_write.write.encoded_updates(), options_.put_limit.slot_count);
+    HandleWrite(early_write.caller, std::move(early_write.write), counts);
   }
 }
 

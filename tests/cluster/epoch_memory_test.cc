@@ -12,11 +12,15 @@ using Lines = EpochTranscript::Lines;
 
 TEST(EpochMemoryTest, MaxUpdateCountIsTheLastThatFits) {
   const EpochRole role{.has_forest = true, .replica_count = 3, .slot_count = 3};
-  const GraphCounts graph{.site_count = 70'000, .link_count = 500'000};
+  const GraphCounts graph{.site_count = 70'000, .slot_link_count = 170'000};
+  const UpdateCounts request = UpdateCounts::MakeUniform(kMaxUpdatesPerRequest, role.slot_count);
   for (const uint64_t byte_count : {0, 1 << 20, 300 << 20}) {
-    const uint64_t count = FindMaxEpochUpdateCount(role, graph, byte_count, kMaxUpdatesPerRequest);
-    EXPECT_LE(ComputeEpochBytes(role, graph, count), byte_count);
-    EXPECT_GT(ComputeEpochBytes(role, graph, count + 1), byte_count);
+    const auto fits = [&](const UpdateCounts& counts) {
+      return ComputeEpochBytes(role, graph, counts) <= byte_count;
+    };
+    const uint64_t count = FindMaxUpdateCount(request, fits);
+    EXPECT_TRUE(fits(request.ScaleTo(count)));
+    EXPECT_FALSE(fits(request.ScaleTo(count + 1)));
   }
 }
 

@@ -300,7 +300,8 @@ WriteRequest DrawBulkWrite(std::mt19937_64& random, uint32_t update_count) {
 
 TEST(BulkThrottleTest, RunSlowsDownWhileAForestOrSlotReplicaIsBehindTheStreams) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
-  cluster.GetService(cluster.WaitForLeader()).SetBulkVersionLimit(Version(UINT64_MAX));
+  cluster.GetService(cluster.WaitForLeader())
+      .SetPutLimit({.bulk_run_budgets = std::vector<PutBudget>()});
   const auto measure_writes = [&](int request_count,
                                   const std::optional<ReadRequest>& lagging_read) {
     const Duration start_time = cluster.world().GetTime();
@@ -325,7 +326,8 @@ TEST(BulkThrottleTest, RunSlowsDownWhileAForestOrSlotReplicaIsBehindTheStreams) 
 
 TEST(BulkThrottleTest, SubscriberWhoseReadsPauseStaysInTheStreams) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
-  cluster.GetService(cluster.WaitForLeader()).SetBulkVersionLimit(Version(UINT64_MAX));
+  cluster.GetService(cluster.WaitForLeader())
+      .SetPutLimit({.bulk_run_budgets = std::vector<PutBudget>()});
   const NodeId subscriber = cluster.AddSubscriber();
   cluster.world().RunFor(300ms);
   const Duration resume_time = cluster.world().GetTime() + 700ms;

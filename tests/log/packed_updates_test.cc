@@ -25,8 +25,14 @@ double CheckRoundTrip(const std::vector<Update>& updates) {
   const std::string payload = PackUpdates(EncodeUpdates(updates));
   EXPECT_EQ(DecodePayload(payload), updates);
   EXPECT_EQ(UnpackUpdates(payload), EncodeUpdates(updates));
-  EXPECT_EQ(CountPayloadPuts(payload),
-            std::ranges::count(updates, Operation::kPut, &Update::operation));
+  const UpdateCounts counts = CountPayloadUpdates(payload, /*slot_count=*/5);
+  EXPECT_EQ(counts.update_count, updates.size());
+  EXPECT_EQ(counts.put_count, std::ranges::count(updates, Operation::kPut, &Update::operation));
+  EXPECT_EQ(counts.delete_count,
+            std::ranges::count(updates, Operation::kDelete, &Update::operation));
+  std::array<uint64_t, 5> slot_update_counts{};
+  for (const Update& update : updates) ++slot_update_counts[GetSlotIndex(update.link.id, 5)];
+  EXPECT_EQ(counts.slot_update_count, std::ranges::max(slot_update_counts));
   return static_cast<double>(payload.size()) / static_cast<double>(updates.size());
 }
 

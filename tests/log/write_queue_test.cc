@@ -82,7 +82,7 @@ TEST_F(WriteQueueTest, PutBetweenTwoCopiesDoesNotSeparateTheirRefusals) {
 
 TEST_F(WriteQueueTest, NoWriteWaitsForAReplicaThatDoesNotServe) {
   cluster.GetService(leader).SetPutLimit(
-      {{{.put_count = 100, .is_serving = false}}, /*is_complete=*/true});
+      {{{.byte_count = 100, .is_serving = false}}, /*is_complete=*/true});
   const Duration start_time = cluster.world().GetTime();
   EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1, 60))), wire::OVERLOADED);
   EXPECT_LT(cluster.world().GetTime() - start_time, 100ms);

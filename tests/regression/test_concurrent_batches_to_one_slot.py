@@ -3,7 +3,6 @@
 import concurrent.futures
 
 import pytest
-from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 from test_epoch_memory import (
     BINARY_HEADERS,
@@ -19,10 +18,9 @@ SLOT_COUNT = 10
 BATCH_COUNT = 11
 BATCH_UPDATE_COUNT = 100_000
 LIMIT_MIB = 104
-KNOWN_ISSUE = mark_known_issue("pending puts are charged by the mean per slot", is_strict=False)
 
 
-@pytest.mark.parametrize("is_single_slot", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_single_slot", [False, True])
 def test_concurrent_batches_fit(make_cluster, is_single_slot):
     nodes = [("log+forest", LARGE_MIB), *[("shard", LIMIT_MIB)] * SLOT_COUNT]
     cluster = start_cluster(make_cluster, nodes, ["--slots", SLOT_COUNT])
@@ -44,4 +42,4 @@ def test_concurrent_batches_fit(make_cluster, is_single_slot):
     workload.send_request("/v1/updates", encode_updates(DELETE, [2**62]))
     peak_mib = max(read_peak_mib(cluster, node) for node in range(1, len(nodes)))
     print(f"peak_mib={peak_mib} statuses={statuses}")
-    check_promise(peak_mib <= LIMIT_MIB, f"peak_mib={peak_mib} statuses={statuses}")
+    assert peak_mib <= LIMIT_MIB and 200 in statuses

@@ -11,7 +11,6 @@ import numpy
 import pytest
 from cluster_processes import TIMEOUT_S, run_command
 from fault_cluster import wait_for_result
-from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 
 COST_KEY_OF_ONE = 1 + 20 * 9 * 10**16  # docs/api.md has the encoding.
@@ -201,7 +200,6 @@ def import_links(workload, tmp_path, link_ids):
     workload.send_request("/v1/updates", encode_updates(DELETE, [2**62]))
 
 
-@mark_known_issue("a bulk run is admitted by the mean number of puts per slot", is_strict=False)
 def test_import_into_a_single_slot_fits(make_cluster, tmp_path):
     slot_count, limit_mib = 10, 104
     nodes = [("log+forest", LARGE_MIB), *[("shard", limit_mib)] * slot_count]
@@ -211,7 +209,8 @@ def test_import_into_a_single_slot_fits(make_cluster, tmp_path):
         workload, tmp_path, draw_ids_of_first_slot(workload, 1_500_000, slot_count).tolist()
     )
     peak_mib = max(read_peak_mib(cluster, node) for node in range(1, len(nodes)))
-    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+    print(f"peak_mib={peak_mib}")
+    assert peak_mib <= limit_mib
 
 
 def fill_with_puts(workload):

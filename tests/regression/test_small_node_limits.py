@@ -1,5 +1,6 @@
 """Nodes that have too little memory for the graph, or for requests of the default size."""
 
+import concurrent.futures
 import time
 
 import pytest
@@ -59,23 +60,64 @@ def test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs(
     assert read_peak_mib(cluster, 1) <= limit_mib
 
 
-def test_batch_that_cannot_fit_fails_long_before_the_timeout(make_cluster, tmp_path):
+def test_atomic_request_that_cannot_fit_fails_long_before_the_timeout(make_cluster, tmp_path):
     rows = (f"delete,{link_id}\n" for link_id in range(100_000))
     (path := tmp_path / "deletes.csv").write_text("op,link_id\n" + "".join(rows))
     cluster = make_cluster(1, ["--memory-limit", "150MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
     fill_with_path_graph(cluster)
 
-    result = cluster.run_command("apply", path, "--timeout", LONG_TIMEOUT_S)
+    result = cluster.run_command("apply", "--atomic", path, "--timeout", LONG_TIMEOUT_S)
     assert result.returncode == 1, result.stderr
     assert "--batch-rows" in result.stderr and "no row was stored" in result.stderr
     with spantree.Client(cluster.get_endpoints(), timeout_s=LONG_TIMEOUT_S) as client:
         start_time = time.monotonic()
         with pytest.raises(spantree.WriteError, match="memory_full.*smaller request"):
-            client.apply_updates(map(spantree.Delete, range(100_000)))
+            client.apply_updates(map(spantree.Delete, range(100_000)), atomic=True)
         assert time.monotonic() - start_time < TIMEOUT_S
     result = cluster.run_command("apply", path, "--batch-rows", 10_000)
     assert result.returncode == 0, result.stderr
+
+
+def test_clients_divide_a_default_batch_that_cannot_fit(make_cluster, tmp_path):
+    """Each client deletes 120,000 absent links, and a version counts each stored update."""
+    row_count = 120_000
+    deletes = [spantree.Delete(2**40 + index) for index in range(row_count)]
+    rows = (f"delete,{2**40 + index}\n" for index in range(row_count))
+    (path := tmp_path / "deletes.csv").write_text("op,link_id\n" + "".join(rows))
+    cluster = make_cluster(1, ["--memory-limit", "250MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    fill_with_path_graph(cluster)
+    first_version = cluster.fetch_json(0)["version"]
+    _, reply = cluster.send_request(0, "/v1/updates", "op,link_id\n" + "delete,0\n" * 100_000)
+    assert reply["error"]["is_size_refusal"], reply
+
+    def apply_file(client):
+        result = cluster.run_command("apply", path)
+        assert result.returncode == 0, result.stderr
+
+    def apply_updates(client):
+        assert sum(map(len, client.apply_updates(deletes).version_ranges)) == row_count
+
+    def write_source(client):
+        with client.open_source("feed") as source:
+            source.apply_updates(deletes, offset="end")
+
+    def submit_updates(client):
+        with client.create_batch_writer() as writer:
+            results = [writer.submit_update(update) for update in deletes]
+        versions = [result.result() for result in results]
+        assert versions == sorted(set(versions))
+
+    def run_writer(write):
+        with spantree.Client(cluster.get_endpoints(), timeout_s=TIMEOUT_S) as client:
+            write(client)
+
+    writers = [apply_file, apply_updates, write_source, submit_updates]
+    with concurrent.futures.ThreadPoolExecutor(len(writers)) as executor:
+        list(executor.map(run_writer, writers))
+    assert cluster.fetch_json(0)["version"] == first_version + len(writers) * row_count
+    assert read_peak_mib(cluster, 0) <= 250
 
 
 def test_idle_node_says_that_it_is_too_small_for_a_what_if(make_cluster, tmp_path):

@@ -358,10 +358,11 @@ TEST(BulkRunTest, ForestReservesTheMemoryForTheSitesOfAnOpenRun) {
 
 // Stores up to 600,000 puts while one forest replica with `free_bytes` finishes no job. Returns the
 // number of puts before the first refusal.
-uint64_t StorePutsAheadOfSlowForest(double free_bytes, bool has_new_sites) {
+uint64_t StorePutsAheadOfSlowForest(double free_bytes, bool has_new_sites, bool has_slots = false) {
   constexpr uint64_t kPutsPerRequest = 20'000;
   constexpr NodeId kSlowForest = kFirstForest + 2;
   ClusterConfig config = MakeBulkConfig();
+  if (has_slots) config.nodes[kSlowForest].shard = true;
   config.options.min_bulk_batch_updates = 1'000'000;
   config.options.log.max_backlog_updates = kPutsPerRequest;
   const double max_utilization = config.options.max_memory_utilization;
@@ -386,6 +387,12 @@ uint64_t StorePutsAheadOfSlowForest(double free_bytes, bool has_new_sites) {
 
 TEST(BulkRunTest, SlowForestReplicaDelaysNoPutsBetweenKnownSites) {
   EXPECT_EQ(StorePutsAheadOfSlowForest(/*free_bytes=*/50e6, /*has_new_sites=*/false), 600'000);
+}
+
+TEST(BulkRunTest, SlowForestReplicaWithSlotsDelaysNoPutsBetweenKnownSites) {
+  EXPECT_EQ(
+      StorePutsAheadOfSlowForest(/*free_bytes=*/50e6, /*has_new_sites=*/false, /*has_slots=*/true),
+      600'000);
 }
 
 TEST(BulkRunTest, SlowForestReplicaLimitsNewSitesToItsFreeMemory) {

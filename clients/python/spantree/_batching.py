@@ -8,6 +8,7 @@ import abc
 import collections
 import concurrent.futures
 import copy
+import itertools
 import logging
 import threading
 from collections.abc import Callable, Sequence
@@ -221,22 +222,33 @@ class _UpdateQueue(_BatchQueue):
         self._stored_count = 0
         self._last_version = 0
 
-    def _write_batch(self, rows: list[str]) -> range:
-        if self.error is None:
-            try:
-                versions = self._writer.write_rows(rows, self._literal_names).version_ranges[0]
-                self._stored_count += len(rows)
-                self._last_version = versions[-1]
-                return versions
-            except WriteError as error:
-                self.error = self._writer.make_error(
-                    error, self._stored_count, self._last_version, error.unknown_count
-                )
-            except Exception as error:
-                self.error = WriteError(
-                    "internal", repr(error), self._stored_count, len(rows), "unknown"
-                )
-        raise self.error
+    def _write_batch(self, rows: list[str]) -> Sequence[int | Exception]:
+        """A node with little memory may have the rows stored in several requests."""
+        if self.error is not None:
+            raise self.error
+        ranges: list[range] = []
+        try:
+            self._writer.write_rows(rows, self._literal_names, version_ranges=ranges)
+        except WriteError as error:
+            # A failure may revoke the acknowledgements of this batch.
+            self._record_stored_ranges(ranges := ranges if error.stored_count else [])
+            self.error = self._writer.make_error(
+                error, self._stored_count, self._last_version, error.unknown_count
+            )
+            versions = list(itertools.chain(*ranges))
+            return [*versions, *[self.error] * (len(rows) - len(versions))]
+        except Exception as error:
+            self.error = WriteError(
+                "internal", repr(error), self._stored_count, len(rows), "unknown"
+            )
+            raise self.error from None
+        self._record_stored_ranges(ranges)
+        return ranges[0] if len(ranges) == 1 else list(itertools.chain(*ranges))
+
+    def _record_stored_ranges(self, ranges: list[range]) -> None:
+        for versions in ranges:
+            self._stored_count += len(versions)
+            self._last_version = versions[-1]
 
 
 class WriteOrder:

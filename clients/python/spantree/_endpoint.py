@@ -58,15 +58,21 @@ def _read_error(response: http.client.HTTPResponse) -> SpantreeError:
     try:
         error = json.loads(body)["error"]
         code, message = error["code"], error["message"]
+        # Nodes of release 0.2.0 say it only in the message.
+        is_size_refusal = dict(error).get("is_size_refusal", "smaller request" in str(message))
     except (ValueError, LookupError, TypeError):
         code, message = "internal", f"status {status} with the body {body[:200]!r}"
+        is_size_refusal = False
     # The client, not its user, chooses paths, the names of parameters and the value of `bulk`.
     if str(message).startswith(('path "', 'parameter "', 'bulk "')):
         message = f"the node may be older than this client; upgrade the nodes first: {message}"
     is_refusal = status == 503 and code in _REFUSAL_CODES
     if error_type is RetryableError and not is_refusal and code != "outcome_unknown":
         code = "internal"  # A proxy may have forwarded the request.
-    return error_type(_CODES_BY_STATUS.get(status, str(code)), message)
+    failure = error_type(_CODES_BY_STATUS.get(status, str(code)), message)
+    if isinstance(failure, RetryableError):
+        failure.is_size_refusal = failure.code == "memory_full" and is_size_refusal
+    return failure
 
 
 class ConnectError(ConnectionError):

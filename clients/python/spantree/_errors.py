@@ -18,6 +18,14 @@ class SpantreeError(Exception):
 class RetryableError(SpantreeError):
     """One attempt has failed."""
 
+    # A node lacks the memory for a request of this size. Otherwise memory_full means that it is
+    # full, until a replica moves or an operator adds memory.
+    is_size_refusal = False
+
+
+class SizeRefusalError(SpantreeError):
+    """Ends the retries of a request because only a smaller one can succeed."""
+
 
 class LostVersionError(SpantreeError):
     """Ends the retries of a write because an earlier write of its session has a lost version."""

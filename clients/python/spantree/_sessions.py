@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
 
-from ._errors import LostVersionError, SpantreeError
+from ._errors import LostVersionError, SizeRefusalError, SpantreeError
 from ._idle_pool import IdlePool
 from ._process import get_process_key
 from ._transport import Request, RetryState, Transport
@@ -151,10 +151,15 @@ class SessionPool:
     def send_write_in_session(
         self, session: Session, parameters: str, body: bytes, state: RetryState
     ) -> range:
-        """Like send_write. After an error, `session` cannot be used again."""
+        """Like send_write. Only after a SizeRefusalError can a failed `session` be used again."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)
-        return self._send_updates(session, parameters, body, state)
+        try:
+            return self._send_updates(session, parameters, body, state)
+        except SizeRefusalError:
+            # Every attempt has been refused, so other updates can have the same sequence.
+            self._unacknowledged.remove_session(session.session_id)
+            raise
 
     def _send_updates(
         self, session: Session, parameters: str, body: bytes, state: RetryState

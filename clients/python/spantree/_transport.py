@@ -3,6 +3,7 @@
 import functools
 import http.client
 import json
+import logging
 import math
 import random
 import ssl
@@ -15,7 +16,7 @@ from typing import Any, NamedTuple, TypeVar
 from ._credentials import Credentials
 from ._discovery import Discovery
 from ._endpoint import ConnectError, Url, is_confidential
-from ._errors import RetryableError, SpantreeError
+from ._errors import RetryableError, SizeRefusalError, SpantreeError
 from ._process import ProcessLocal, release_lock_on_error
 from ._selector import NodeSelector
 
@@ -61,10 +62,19 @@ class RetryState:
         # The last error response. It explains more than a later connection failure.
         self.refusal: SpantreeError | None = None
         self.untrusted_urls: set[Url] = set()
-        self.size_refusal_deadline = math.inf
+        self.size_refusal_deadline = math.inf  # Of the consecutive size refusals.
+        self.has_warned = False
 
     def get_remaining_s(self) -> float:
         return self.start_time + self.timeout_s - time.monotonic()
+
+
+def _warn_of_full_node(state: RetryState, failure: RetryableError) -> None:
+    """The retries can last until an operator has added memory or disk space."""
+    is_full = failure.code in ("memory_full", "disk_full")
+    if is_full and not state.has_warned and state.get_remaining_s() > 0:
+        state.has_warned = True
+        logging.getLogger("spantree").warning("retrying until timeout_s expires: %s", failure)
 
 
 def _parse_json(headers: Any, body: bytes) -> Any:
@@ -201,13 +211,15 @@ class Transport:
 
     def wait_before_retry(self, state: RetryState, failure: RetryableError) -> None:
         """Raises a SpantreeError once the timeout has expired."""
-        # A full node also answers memory_full, until a replica moves or an operator adds memory.
-        if failure.code == "memory_full" and "smaller request" in failure.message:
+        if failure.is_size_refusal:
             now = time.monotonic()
             if now >= state.size_refusal_deadline:
-                raise SpantreeError(failure.code, failure.message) from None
+                raise SizeRefusalError(failure.code, failure.message) from None
             deadline = now + _SIZE_REFUSAL_TIMEOUT_S
             state.size_refusal_deadline = min(state.size_refusal_deadline, deadline)
+        else:
+            state.size_refusal_deadline = math.inf
+            _warn_of_full_node(state, failure)
         state.failure_count += 1
         delay_s = state.delay_s * random.SystemRandom().uniform(0.5, 1)
         time.sleep(max(0, min(delay_s, state.get_remaining_s())))
@@ -220,4 +232,6 @@ class Transport:
         was_last_attempt = state.failure_count == state.max_attempt_count
         if state.get_remaining_s() <= 0 or is_unreachable or was_last_attempt:
             error = state.refusal or failure
-            raise SpantreeError(error.code, error.message) from None
+            is_size_refusal = isinstance(error, RetryableError) and error.is_size_refusal
+            error_type = SizeRefusalError if is_size_refusal else SpantreeError
+            raise error_type(error.code, error.message) from None

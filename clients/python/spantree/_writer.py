@@ -8,7 +8,7 @@ from typing import Any
 from urllib.parse import quote
 
 from . import _model as model
-from ._errors import LostVersionError, SpantreeError, WriteError
+from ._errors import LostVersionError, SizeRefusalError, SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
@@ -19,6 +19,7 @@ from ._values import collect_site_texts, decode_site, encode_json, replace_site_
 
 _MAX_LINKS_PER_QUERY = 10_000
 _MIN_BULK_ROW_COUNT = 1_000_000
+_MIN_DIVIDED_ROW_COUNT = 1000
 # Requests fail while the forest is rebuilt after a bulk run.
 _BULK_TIMEOUT_S = 600.0
 
@@ -170,12 +171,18 @@ class Writer:
         session: Session | None = None,
         offset: str | None = None,
         is_atomic: bool = False,
+        version_ranges: list[range] | None = None,
     ) -> model.WriteResult:
-        """After a successful bulk run, the caller raises the version floor and checks for gaps."""
+        """After a successful bulk run, the caller raises the version floor and checks for gaps.
+
+        An empty list in `version_ranges` gets those of the result, also if the call fails later.
+        """
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
-        result = model.WriteResult([])
+        result = model.WriteResult([] if version_ranges is None else version_ranges)
         stored_count = 0
         rows_per_request = len(all_rows) if is_atomic else ROWS_PER_BATCH
+        # The rows of a single request are stored atomically with its offset.
+        is_divisible = not is_atomic and (offset is None or len(all_rows) > ROWS_PER_BATCH)
         rows: list[str] = []
         state = RetryState(timeout_s)
         pool = self._sessions.get_value()
@@ -196,7 +203,15 @@ class Writer:
                 body, parameters = self._encode_body(rows, literal_names)
                 parameters += offset_parameter if is_last else ""
                 state.restart_timeout()
-                versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
+                try:
+                    versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
+                except SizeRefusalError:
+                    if not is_divisible or len(rows) < 2 * _MIN_DIVIDED_ROW_COUNT:
+                        raise
+                    if stored_count == 0 and len(all_rows) <= rows_per_request:
+                        self._validate_site_names(site_texts, literal_names)
+                    rows_per_request = (len(rows) + 1) // 2
+                    continue
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
                 if is_bulk:

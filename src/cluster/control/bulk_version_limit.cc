@@ -1,6 +1,7 @@
 #include "cluster/control/bulk_version_limit.h"
 
 #include "cluster/control/epoch_budgets.h"
+#include "cluster/topology/epoch_memory.h"
 #include "cluster/topology/sizing.h"
 
 namespace spantree {
@@ -28,18 +29,33 @@ double GetUsableMarginBytes(const wire::NodeInfo& node, bool is_leaving) {
   return std::clamp<double>(kMaxRequestMemoryBytes, margin_bytes / 2, margin_bytes + epoch_bytes);
 }
 
-std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
-                                            double extra_forest_bytes) {
-  std::map<NodeId, double> bytes_per_put;
-  VisitReplicaSets(
-      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
-        for (const NodeId node : replicas.nodes()) {
-          bytes_per_put[node] += service == ServiceKind::kForest
-                                     ? 2.0 * kMemoryBytesPerNewSite + extra_forest_bytes
-                                     : 1.0 * kMemoryBytesPerLink / slot.count();
-        }
-      });
-  return bytes_per_put;
+using Roles = std::map<NodeId, EpochRole>;
+using BytesFunction = uint64_t (*)(const EpochRole&, const UpdateCounts&);
+
+// Sets the budgets' compute_bytes, and omits those that one of an equal role implies. Each write is
+// compared with the rest, whose number does not grow with the cluster. The smallest come first.
+std::vector<PutBudget> CompleteBudgets(std::vector<PutBudget> budgets, const Roles& roles,
+                                       BytesFunction compute_bytes) {
+  std::ranges::sort(budgets, {}, [](const PutBudget& budget) {
+    return std::tuple(budget.accounted_version, budget.byte_count, budget.node);
+  });
+  std::vector<PutBudget> kept_budgets;
+  std::map<EpochRole, uint64_t> min_byte_counts;
+  for (PutBudget& budget : budgets) {
+    const EpochRole& role = roles.at(budget.node);
+    uint64_t& min_byte_count = min_byte_counts.try_emplace(role, UINT64_MAX).first->second;
+    if (budget.byte_count >= min_byte_count) continue;
+    min_byte_count = budget.byte_count;
+    budget.compute_bytes = std::bind_front(compute_bytes, role);
+    kept_budgets.push_back(std::move(budget));
+  }
+  std::ranges::stable_sort(kept_budgets, {}, [&](const PutBudget& budget) {
+    const auto batch =
+        UpdateCounts::MakeUniform(kUpdatesPerBatch, roles.at(budget.node).slot_count);
+    return std::pair(budget.accounted_version,
+                     1.0 * budget.byte_count / budget.compute_bytes(batch));
+  });
+  return kept_budgets;
 }
 
 // The budgets of the other forest nodes say nothing about these.
@@ -58,27 +74,38 @@ struct FreeMemory {
   uint64_t byte_count;
 };
 
+// The report of the node's shard service, or no limit if the node has no slots.
+FreeMemory GetFreeMemoryOfSlots(const ReportTable& reports, NodeId node) {
+  FreeMemory memory{Version(UINT64_MAX), UINT64_MAX};
+  const Address address{node, ServiceKind::kShard};
+  VisitAssignedSlots(reports.placement(), [&](const wire::ReplicaSet& replicas, Slot slot) {
+    if (!FindReplica(replicas, node)) return;
+    const wire::ReplicaReport* report = reports.FindReport(address, slot);
+    memory = {std::min(memory.accounted_version, Version(report ? report->accounted_version() : 0)),
+              report ? reports.services().at(address).report.free_memory_bytes() : 0};
+  });
+  return memory;
+}
+
 // All forest replicas find the same sites in a bulk run. So one whose jobs are slow is charged what
-// a faster one has measured for the puts between them, instead of two new sites per put. This
-// excludes a node with slots, whose free memory must also hold the links of those puts.
+// a faster one has measured for the puts between them, instead of two new sites per put.
 FreeMemory GetFreeMemory(const ReportTable& reports, NodeId node,
                          const wire::ServiceReport& service, const wire::ReplicaReport& replica) {
   FreeMemory memory{Version(replica.accounted_version()), service.free_memory_bytes()};
   const wire::Placement& placement = reports.placement();
-  if (static_cast<ServiceKind>(service.service()) != ServiceKind::kForest ||
-      GetRoles(*FindNode(placement, node)).shard) {
-    return memory;
-  }
+  if (static_cast<ServiceKind>(service.service()) != ServiceKind::kForest) return memory;
+  const FreeMemory slot_memory = GetFreeMemoryOfSlots(reports, node);
+  const uint64_t free_bytes = std::min(memory.byte_count, slot_memory.byte_count);
   const auto get_max_history_bytes = [&](NodeId id) -> double {
     return GetMaxHistoryBytes(FindNode(placement, id)->memory_bytes());
   };
   for (const NodeId peer_node : placement.forest().nodes()) {
     const Address address{peer_node, ServiceKind::kForest};
     const wire::ReplicaReport* peer = reports.FindReport(address, Slot());
-    if (peer == nullptr || peer->version() != replica.version() ||
-        peer->accounted_version() <= memory.accounted_version.value) {
-      continue;
-    }
+    if (peer == nullptr || peer->version() != replica.version()) continue;
+    const Version version =
+        std::min(Version(peer->accounted_version()), slot_memory.accounted_version);
+    if (version <= memory.accounted_version) continue;
     const ReportTable::ServiceState& peer_state = reports.services().at(address);
     if (!reports.IsReachable(peer_state)) continue;
     // memory_bytes includes the history, which may be smaller on a smaller node.
@@ -89,12 +116,9 @@ FreeMemory GetFreeMemory(const ReportTable& reports, NodeId node,
         {0.0, site_bytes / kMemoryBytesPerSite * kMemoryBytesPerNewSite,
          1.0 * peer_state.report.required_memory_bytes() - service.required_memory_bytes()});
     // Otherwise the worst case is the better bound.
-    const uint64_t put_count = peer->accounted_version() - replica.accounted_version();
-    if (growth_bytes >=
-        std::min(service.free_memory_bytes(), put_count * 2 * kMemoryBytesPerNewSite))
-      continue;
-    memory = {Version(peer->accounted_version()),
-              service.free_memory_bytes() - static_cast<uint64_t>(growth_bytes)};
+    const uint64_t put_count = version.value - replica.accounted_version();
+    if (growth_bytes >= std::min(free_bytes, put_count * 2 * kMemoryBytesPerNewSite)) continue;
+    memory = {version, free_bytes - static_cast<uint64_t>(growth_bytes)};
   }
   return memory;
 }
@@ -119,25 +143,10 @@ bool VisitAccountedReplicas(const ReportTable& reports, Visitor visit) {
 
 }  // namespace
 
-Version ComputeBulkVersionLimit(const ReportTable& reports) {
-  const std::map<NodeId, double> bytes_per_put =
-      ComputeBytesPerPut(reports.placement(), /*extra_forest_bytes=*/0);
-  Version limit(UINT64_MAX);
-  const auto lower_limit = [&](NodeId node, const ReportTable::ServiceState& state,
-                               const wire::ReplicaReport& report) {
-    if (!reports.IsReachable(state)) return false;
-    const FreeMemory memory = GetFreeMemory(reports, node, state.report, report);
-    const auto put_count = static_cast<uint64_t>(memory.byte_count / bytes_per_put.at(node));
-    limit = std::min(limit, memory.accounted_version + put_count);
-    return true;
-  };
-  return VisitAccountedReplicas(reports, lower_limit) ? limit : Version(0);
-}
-
 PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_leaving,
                          TimePoint now) {
   const wire::Placement& placement = reports.placement();
-  const std::map<NodeId, double> bytes_per_put = ComputeBytesPerPut(placement, kEpochBytesPerPut);
+  const Roles roles = ListEpochRoles(placement);
   const std::set<NodeId> small_nodes = FindSmallForestNodes(placement);
   std::vector<PutBudget> budgets;
   const auto add_budget = [&](NodeId node, const ReportTable::ServiceState& state,
@@ -146,25 +155,28 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
     const bool may_be_outgrown = is_leaving(node) || small_nodes.contains(node);
     if (is_serving || (may_be_outgrown && now - state.progress_time < kProgressTimeout)) {
       const FreeMemory memory = GetFreeMemory(reports, node, state.report, report);
-      const double byte_count =
-          memory.byte_count + GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node));
-      budgets.push_back({memory.accounted_version,
-                         static_cast<uint64_t>(byte_count / bytes_per_put.at(node)), node,
+      const auto margin_bytes =
+          static_cast<uint64_t>(GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node)));
+      budgets.push_back({memory.accounted_version, memory.byte_count + margin_bytes, node,
                          is_leaving(node), is_serving});
     }
     return is_serving;
   };
+  std::vector<PutBudget> bulk_run_budgets;
+  const auto add_bulk_run_budget = [&](NodeId node, const ReportTable::ServiceState& state,
+                                       const wire::ReplicaReport& report) {
+    if (!reports.IsReachable(state)) return false;
+    const FreeMemory memory = GetFreeMemory(reports, node, state.report, report);
+    bulk_run_budgets.push_back({memory.accounted_version, memory.byte_count, node});
+    return true;
+  };
   PutLimit limit = ComputeFallbackPutLimit(placement);
   limit.is_complete = VisitAccountedReplicas(reports, add_budget);
+  limit.budgets = CompleteBudgets(std::move(budgets), roles, ComputePendingPutBytes);
+  if (VisitAccountedReplicas(reports, add_bulk_run_budget))
+    limit.bulk_run_budgets =
+        CompleteBudgets(std::move(bulk_run_budgets), roles, ComputeGrowthBytes);
   limit.epoch_budgets = ListEpochBudgets(reports);
-  std::ranges::sort(budgets, {}, [](const PutBudget& budget) {
-    return std::pair(budget.accounted_version, budget.put_count);
-  });
-  for (const PutBudget& budget : budgets) {
-    if (limit.budgets.empty() || budget.put_count < limit.budgets.back().put_count) {
-      limit.budgets.push_back(budget);
-    }
-  }
   return limit;
 }
 
@@ -193,31 +205,35 @@ double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::Service
 
 void AddRestoreBudgets(const ReportTable& reports, const LeavingNodeCheck& is_leaving,
                        const ClusterOptions& options, PutLimit& limit) {
-  const std::map<NodeId, double> bytes_per_put =
-      ComputeBytesPerPut(reports.placement(), kEpochBytesPerPut);
+  const Roles roles = ListEpochRoles(reports.placement());
+  std::vector<PutBudget> budgets;
   VisitAccountedReplicas(reports, [&](NodeId node, const ReportTable::ServiceState& state,
                                       const wire::ReplicaReport& report) {
     if (!state.report.is_memory_full() || !reports.IsReachable(state)) return false;
-    const double byte_count =
-        GetFreeRestoreMarginBytes(*FindNode(reports.placement(), node), state.report, options);
-    const auto put_count = static_cast<uint64_t>(byte_count / bytes_per_put.at(node));
-    limit.budgets.push_back({Version(report.accounted_version()),
-                             std::max(put_count, kPutsPerRestoreRequest), node, is_leaving(node)});
+    const auto margin_bytes = static_cast<uint64_t>(
+        GetFreeRestoreMarginBytes(*FindNode(reports.placement(), node), state.report, options));
+    // A backup is ordered by slot.
+    const uint64_t request_bytes =
+        ComputePendingPutBytes(roles.at(node), UpdateCounts::MakeWorstCase(kPutsPerRestoreRequest));
+    budgets.push_back({Version(report.accounted_version()), std::max(margin_bytes, request_bytes),
+                       node, is_leaving(node)});
     return true;
   });
+  std::ranges::move(CompleteBudgets(std::move(budgets), roles, ComputePendingPutBytes),
+                    std::back_inserter(limit.budgets));
 }
 
 PutLimit ComputeFallbackPutLimit(const wire::Placement& placement) {
-  PutLimit limit{.epoch_budgets = ListFallbackEpochBudgets(placement)};
-  for (const auto& [node, bytes_per_put] :
-       ComputeBytesPerPut(placement, /*extra_forest_bytes=*/0)) {
+  const Roles roles = ListEpochRoles(placement);
+  std::vector<PutBudget> budgets;
+  for (const auto& [node, role] : roles) {
     const double byte_count = kMarginFraction * FindNode(placement, node)->memory_bytes();
-    const auto put_count = static_cast<uint64_t>(byte_count / bytes_per_put);
-    if (put_count >= limit.fallback_put_count) continue;
-    limit.fallback_put_count = put_count;
-    limit.fallback_node = node;
+    budgets.push_back({.byte_count = static_cast<uint64_t>(byte_count), .node = node});
   }
-  return limit;
+  return {.fallback_budgets = CompleteBudgets(std::move(budgets), roles, ComputeGrowthBytes),
+          .epoch_budgets = ListFallbackEpochBudgets(placement),
+          .max_backlog_update_count = FindMaxBacklogUpdateCount(placement),
+          .slot_count = static_cast<uint32_t>(std::max(placement.slots_size(), 1))};
 }
 
 }  // namespace spantree

@@ -54,9 +54,6 @@ struct SetWitnessedIndexAction {
   uint64_t index;
   uint64_t majority_index;
 };
-struct SetBulkVersionLimitAction {
-  Version version;
-};
 struct SetPutLimitAction {
   PutLimit limit;
 };
@@ -77,9 +74,8 @@ using ControlAction =
     std::variant<SendMessageAction, SendReplyAction, RedirectToLeaderAction, ProbeLogNodeAction,
                  StoreOutagesAction, WriteMessageAction, ProposePlacementAction,
                  ProposeTruncationAction, ChangeMembersAction, TransferLeadershipAction,
-                 SetWitnessedIndexAction, SetBulkVersionLimitAction, SetPutLimitAction,
-                 SetLogRetainedAction, SetWriteRefusalAction, SetOutageRefusalAction,
-                 SetPutRefusalAction>;
+                 SetWitnessedIndexAction, SetPutLimitAction, SetLogRetainedAction,
+                 SetWriteRefusalAction, SetOutageRefusalAction, SetPutRefusalAction>;
 
 struct ControlContext {
   void AddAction(ControlAction action) { actions.push_back(std::move(action)); }

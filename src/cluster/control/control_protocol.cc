@@ -30,6 +30,19 @@ constexpr uint64_t kIntervalsPerRepairPermit = 4;
 // too.
 constexpr Duration kMaxHealthAge = std::chrono::milliseconds(250);
 
+Version FindMinSlotVersion(const ReportTable& reports) {
+  std::optional<uint64_t> min_version;
+  for (const auto& [address, state] : reports.services()) {
+    if (address.service != ServiceKind::kShard) continue;
+    if (reports.AwaitsFirstReport(address)) return Version(0);
+    for (const wire::ReplicaReport& replica : state.report.replicas()) {
+      if (!replica.is_serving() || !reports.IsReachable(state)) continue;
+      min_version = std::min(min_version.value_or(UINT64_MAX), replica.version());
+    }
+  }
+  return Version(min_version.value_or(0));
+}
+
 }  // namespace
 
 ControlProtocol::ControlProtocol(ControlContext& context, const wire::OutageNotice& stored_notice)
@@ -69,8 +82,8 @@ void ControlProtocol::HandleInterval() {
     context_.AddAction(SetPutLimitAction{ComputeFallbackPutLimit(*context_.placement)});
     return ExpireOutages();
   }
-  context_.AddAction(SetBulkVersionLimitAction{ComputeBulkVersionLimit(reports_)});
   link_count_ = reports_.EstimateLinkCount();
+  min_slot_version_ = FindMinSlotVersion(reports_);
   speeds_.UpdateSlowNodes();
   TruncateLog();
   // A capacity counts slots of one size.
@@ -112,6 +125,7 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
           .value);
   reply.set_site_name_bytes(status.site_name_bytes);
   reply.set_link_count(link_count_);
+  reply.set_min_slot_version(min_slot_version_.value);
   for (const NodeId node : speeds_.slow_nodes()) reply.add_slow_nodes(node);
   reply.set_has_recent_majority(status.majority_time > context_.now - kMaxMajorityAge);
   for (const NodeId node : reports_.placement().forest().nodes()) {
@@ -269,7 +283,8 @@ void ControlProtocol::UpdatePutRefusal() {
           "--history-size), or its forest has {} sites; only deletes and reprices are accepted; "
           "restart that node with more memory, or add shard nodes to take its slots",
           staying->node, 100 * context_.options.max_memory_utilization,
-          context_.options.max_site_count)}});
+          context_.options.max_site_count),
+      /*is_size_refusal=*/false}});
 }
 
 // A full service that is down or loading would have to apply the puts later.

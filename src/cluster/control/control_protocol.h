@@ -88,6 +88,7 @@ class ControlProtocol {
   TimePoint available_time_;   // When `health_` last had no unserved set, or the term began.
   Version inherited_version_;  // Linearizable reads wait for it, as it may have been acknowledged.
   Version required_checkpoint_version_;  // Of LimitLogMemory.
+  Version min_slot_version_;             // For ReportReply, as of the last interval.
   uint64_t link_count_ = 0;              // For ReportReply, as of the last interval.
   // The report intervals since FindNodesLosingReplicas last returned each node.
   std::map<NodeId, int> leaving_nodes_;

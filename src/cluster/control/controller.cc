@@ -87,7 +87,6 @@ void Controller::PerformActions() {
       [this](SetWitnessedIndexAction& action) {
         log_.SetWitnessedIndex(action.index, action.majority_index);
       },
-      [this](SetBulkVersionLimitAction& action) { log_.SetBulkVersionLimit(action.version); },
       [this](SetPutLimitAction& action) { log_.SetPutLimit(std::move(action.limit)); },
       [this](SetLogRetainedAction& action) { log_.SetLogRetained(action.is_retained); },
       [this](SetWriteRefusalAction& action) { log_.SetWriteRefusal(std::move(action.refusal)); },

@@ -12,26 +12,22 @@ EpochBudget MakeBudget(const wire::NodeInfo& node, const EpochRole& role, GraphC
                        uint64_t free_bytes, std::optional<Version> accounted_version) {
   const uint64_t reserve_bytes = GetEpochReserveBytes(role, node.memory_bytes());
   const uint64_t full_node_bytes = GetFullNodeEpochBytes(role, node.memory_bytes());
-  const auto limit_update_count = [=](uint64_t update_count, PendingUpdates pending) {
+  const auto has_memory_for = [=](const UpdateCounts& request, const UpdateCounts& pending) {
     // Each put may add a link between two new sites.
-    const GraphCounts growth{2 * pending.put_count, pending.put_count};
-    const uint64_t pending_bytes =
-        ComputeBacklogBytes(role, pending.update_count) +
-        (role.has_forest ? growth.site_count * kMemoryBytesPerNewSite : 0) +
-        growth.link_count * role.replica_count * kMemoryBytesPerLink / role.slot_count;
-    const GraphCounts grown_graph{graph.site_count + growth.site_count,
-                                  graph.link_count + growth.link_count};
-    const uint64_t max_count = FindMaxEpochUpdateCount(
-        role, grown_graph, reserve_bytes + free_bytes - std::min(free_bytes, pending_bytes),
-        update_count);
-    if (role.has_forest) return max_count;
+    const GraphCounts grown_graph{graph.site_count + 2 * pending.put_count,
+                                  graph.slot_link_count + pending.slot_put_count};
+    uint64_t byte_count =
+        reserve_bytes + free_bytes - std::min(free_bytes, ComputeBacklogBytes(role, pending));
     // Deletes are the remedy for a full node. After an import, the reserves of a shard node for its
-    // rebuilds can cover the margin above the threshold, which a batch may use nevertheless.
-    return std::max(max_count,
-                    FindMaxEpochUpdateCount(role, grown_graph, full_node_bytes,
-                                            std::min<uint64_t>(update_count, kUpdatesPerBatch)));
+    // rebuilds can cover the margin above the threshold, which a batch may use nevertheless. Puts
+    // are admitted only while a node has that margin.
+    if (request.update_count <= kUpdatesPerBatch &&
+        (!role.has_forest || request.put_count == request.update_count)) {
+      byte_count = std::max(byte_count, full_node_bytes);
+    }
+    return ComputeEpochBytes(role, grown_graph, request) <= byte_count;
   };
-  return {node.id(), accounted_version, role.has_forest, limit_update_count};
+  return {node.id(), accounted_version, has_memory_for};
 }
 
 EpochBudget MakeFullNodeBudget(const wire::NodeInfo& node, const EpochRole& role) {
@@ -41,11 +37,24 @@ EpochBudget MakeFullNodeBudget(const wire::NodeInfo& node, const EpochRole& role
                     /*accounted_version=*/std::nullopt);
 }
 
+// Returns nullopt if no slot has a serving replica.
+std::optional<uint64_t> FindMaxSlotLinkCount(const ReportTable& reports) {
+  std::optional<uint64_t> max_count;
+  for (const auto& [address, state] : reports.services()) {
+    if (address.service != ServiceKind::kShard) continue;
+    for (const wire::ReplicaReport& replica : state.report.replicas()) {
+      if (!replica.is_serving()) continue;
+      max_count = std::max(max_count.value_or(0), replica.memory_bytes() / kMemoryBytesPerLink);
+    }
+  }
+  return max_count;
+}
+
 // Also returns the lowest version that the counts include, unless the forest has no serving
 // replica.
 std::pair<GraphCounts, std::optional<Version>> FindGraphCounts(const ReportTable& reports) {
   GraphCounts graph;
-  if (const uint64_t link_count = reports.EstimateLinkCount()) graph.link_count = link_count;
+  if (const auto link_count = FindMaxSlotLinkCount(reports)) graph.slot_link_count = *link_count;
   std::optional<Version> version;
   for (const NodeId node : reports.placement().forest().nodes()) {
     if (!reports.IsServing({node, ServiceKind::kForest}, Slot())) continue;
@@ -62,7 +71,14 @@ std::pair<GraphCounts, std::optional<Version>> FindGraphCounts(const ReportTable
 std::vector<EpochBudget> ListEpochBudgets(const ReportTable& reports) {
   const auto [graph, graph_version] = FindGraphCounts(reports);
   std::vector<EpochBudget> budgets;
-  for (const auto& [id, role] : ListEpochRoles(reports.placement())) {
+  const uint64_t forest_count =
+      std::ranges::count_if(reports.placement().forest().nodes(), [&](NodeId node) {
+        const Address address{node, ServiceKind::kForest};
+        return reports.IsServing(address, Slot()) || reports.AwaitsFirstReport(address);
+      });
+  for (auto [id, role] : ListEpochRoles(reports.placement())) {
+    // The remaining replicas get the certificates of the cells that have already failed.
+    role.cell_count = std::clamp<uint64_t>(forest_count, 1, role.cell_count);
     const wire::NodeInfo& node = *FindNode(reports.placement(), id);
     // Each service reports the memory of the whole node.
     const Address address{id, role.has_forest ? ServiceKind::kForest : ServiceKind::kShard};

@@ -54,6 +54,14 @@ WorkOrder ShardFeed::MakeOrder(const wire::WorkRequest& request, const Attempt* 
   WorkOrder order = {.view = forest_.view};
   const ForestView& view = *order.view;
   const Version version = view.GetVersion();
+  // Such a poll has waited until its timeout, so the other shards have had the time to advance too.
+  if (attempt == nullptr && !request.slots().empty() &&
+      std::ranges::all_of(request.slots(), [&](const wire::WorkRequest::Slot& replica) {
+        return Epoch(replica.label_epoch()) == view.GetEpoch();
+      })) {
+    std::erase_if(recent_partitions_,
+                  [&](const CachedPartition& cached) { return cached.bounds.second <= version; });
+  }
   Epoch oldest_epoch = view.GetEpoch();
   for (const wire::WorkRequest::Slot& replica : request.slots()) {
     const Task task = choose_task(replica);

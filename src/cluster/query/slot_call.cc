@@ -156,7 +156,7 @@ void SlotCall::HandleReply(NodeId sender, wire::SlotReply reply) {
       result_.replicas.insert(is_first ? result_.replicas.begin() : result_.replicas.end(),
                               std::move(report));
     } else {
-      state.refusal = {report.error().code(), report.error().message()};
+      state.refusal = DecodeWireError(report.error());
       // A replica that is loading may soon have a snapshot, but a lost one never returns.
       if (request_.action() == wire::SlotRequest::RUN &&
           std::ranges::count(state.replicas, wire::SlotReply::REFUSED, &Replica::state) ==

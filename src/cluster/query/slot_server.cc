@@ -63,10 +63,11 @@ void SlotServer::FinishPin(const wire::SlotRequest& request, Slot slot, uint64_t
   const bool has_memory = snapshot && byte_count <= context_.budgets.snapshot_bytes &&
                           !reservation.TryResize(snapshot->byte_count());
   if (!snapshot) {
-    RefuseRequest(entry->second.route, slot, wire::UNAVAILABLE, "the replica is loading");
+    RefuseRequest(entry->second.route, slot, {wire::UNAVAILABLE, "the replica is loading"});
   } else if (byte_count > 0 && !has_memory) {
-    RefuseRequest(entry->second.route, slot, wire::OVERLOADED,
-                  fmt::format("other queries hold {} bytes of snapshots", byte_count));
+    RefuseRequest(
+        entry->second.route, slot,
+        {wire::OVERLOADED, fmt::format("other queries hold {} bytes of snapshots", byte_count)});
   } else {
     const std::string& input =
         std::ranges::find(request.targets(), slot.value, &wire::SlotRequest::Target::slot)->input();
@@ -99,7 +100,7 @@ void SlotServer::RunTask(const ReplyRoute& route,
   const Slot slot(target.slot());
   const auto entry = pinned_slots_.find({request->snapshot_id(), slot});
   if (entry == pinned_slots_.end() || entry->second.nonce != target.snapshot().nonce()) {
-    return RefuseRequest(route, slot, wire::UNAVAILABLE, kLostSnapshot);
+    return RefuseRequest(route, slot, {wire::UNAVAILABLE, std::string(kLostSnapshot)});
   }
   const SlotKey task_key(request->call_id(), slot);
   if (!pending_tasks_.insert_or_assign(task_key, route).second) return;
@@ -140,8 +141,7 @@ void SlotServer::RunTask(const ReplyRoute& route,
       function.lane, std::move(run), [this, task_key, replica](Result<std::string> output) {
         const ReplyRoute latest_route = pending_tasks_.extract(task_key).mapped();
         if (!output) {
-          return RefuseRequest(latest_route, task_key.second, output.error().code,
-                               output.error().message);
+          return RefuseRequest(latest_route, task_key.second, output.error());
         }
         SendReply(latest_route, task_key.second, wire::SlotReply::FINISHED, replica,
                   std::move(*output));
@@ -201,12 +201,11 @@ void SlotServer::SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::
   context_.SendSlotReply(route.node, std::move(reply));
 }
 
-void SlotServer::RefuseRequest(const ReplyRoute& route, Slot slot, wire::ErrorCode code,
-                               std::string_view reason) {
+void SlotServer::RefuseRequest(const ReplyRoute& route, Slot slot, Error error) {
+  error.message = fmt::format("slot {} on node {}: {}", slot.index(),
+                              context_.runtime.GetAddress().node, error.message);
   wire::SlotReply::Replica replica;
-  replica.mutable_error()->set_code(code);
-  replica.mutable_error()->set_message(fmt::format("slot {} on node {}: {}", slot.index(),
-                                                   context_.runtime.GetAddress().node, reason));
+  *replica.mutable_error() = EncodeWireError(error);
   SendReply(route, slot, wire::SlotReply::REFUSED, std::move(replica));
 }
 

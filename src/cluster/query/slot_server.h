@@ -43,8 +43,7 @@ class SlotServer {
   void ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& predicate);
   void SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::State state,
                  wire::SlotReply::Replica replica = {}, std::string output = "");
-  void RefuseRequest(const ReplyRoute& route, Slot slot, wire::ErrorCode code,
-                     std::string_view reason);
+  void RefuseRequest(const ReplyRoute& route, Slot slot, Error error);
 
   QueryContext& context_;
   SnapshotOrders& orders_;

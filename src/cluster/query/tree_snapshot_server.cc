@@ -269,7 +269,8 @@ std::optional<Error> TreeSnapshotServer::ReserveMemory(const ForestView& view) {
                            "one, raise --memory-limit, or export the tree instead",
                            byte_count, context_.runtime.GetAddress().node,
                            is_over_budget ? fmt::format("their budget of {}", budget_bytes)
-                                          : "its free memory")};
+                                          : "its free memory"),
+               /*is_size_refusal=*/false};
 }
 
 void TreeSnapshotServer::ShrinkReservation() {

@@ -28,12 +28,12 @@ constexpr uint64_t kMinEpochUpdateCount = 10'000;
 // A planned cluster takes this many updates of tree links in one write.
 constexpr uint64_t kPlannedBurstUpdateCount = 400'000;
 
-// The limit at which a node that holds its part of the graph admits such a write.
+// The limit at which a node that holds its part of the graph admits such a write, with any ids.
 uint64_t ComputeBurstMemoryBytes(const SizingRequest& request, const EpochRole& role) {
   const uint64_t slot_link_count = (request.link_count + role.slot_count - 1) / role.slot_count;
-  uint64_t byte_count =
-      kProcessMemoryBytes +
-      ComputeEpochBytes(role, {request.site_count, request.link_count}, kPlannedBurstUpdateCount);
+  uint64_t byte_count = kProcessMemoryBytes +
+                        ComputeEpochBytes(role, {request.site_count, slot_link_count},
+                                          UpdateCounts::MakeWorstCase(kPlannedBurstUpdateCount));
   if (role.has_forest) byte_count += request.site_count * kMemoryBytesPerSite;
   if (role.replica_count > 0) {
     byte_count +=

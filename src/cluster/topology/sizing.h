@@ -23,7 +23,8 @@ inline constexpr uint64_t kCheckpointBytesPerSite = 64;
 inline constexpr uint64_t kEpochBytesPerPut = 600;
 // What a node with all roles needs for a batch of such puts.
 inline constexpr uint64_t kMaxRequestMemoryBytes =
-    kUpdatesPerBatch * (kEpochBytesPerPut + 2 * kMemoryBytesPerNewSite + kMemoryBytesPerLink);
+    kUpdatesPerBatch *
+    (kEpochBytesPerPut + 2 * kMemoryBytesPerNewSite + kArrayBytesPerLink + kCompactionBytesPerLink);
 
 // Updates other than puts are never refused for memory, so what they need follows a node's limit.
 // These bound the default history, the log's cached end, and the reserve for an epoch.

@@ -1,0 +1,118 @@
+"""How the clients react to memory_full. A proxy in front of a large node sends the refusals."""
+
+import concurrent.futures
+import json
+import subprocess
+import time
+
+import pytest
+import spantree
+from cluster_processes import TIMEOUT_S
+from http_proxy import run_http_proxy
+
+SIZE_REFUSAL_TIMEOUT_S = 5
+
+
+def make_refusal(status, code, message="refused by the proxy", **fields):
+    return status, [], json.dumps({"error": {"code": code, "message": message, **fields}}).encode()
+
+
+SIZE_REFUSAL = make_refusal(503, "memory_full", is_size_refusal=True)
+OLD_SIZE_REFUSAL = make_refusal(503, "memory_full", "send a smaller request")
+# The field takes precedence over the message.
+FULL_NODE = make_refusal(503, "memory_full", "no smaller request helps", is_size_refusal=False)
+OVERLOAD = make_refusal(429, "overloaded")
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    return cluster
+
+
+def write_path_graph(path, link_count):
+    rows = (f"{index},{index},{index + 1},1\n" for index in range(link_count))
+    path.write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    return path
+
+
+def run_import(cluster, path, endpoint):
+    command = [cluster.binary, "import", path, "--endpoints", endpoint]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
+
+
+def run_refusing_proxy(cluster, isolated_refusal, lasting_refusal):
+    """The first and the last refused write get `isolated_refusal`, and 6 s lie between them."""
+    refusal_times = []
+
+    def handle_request(target, forward):
+        is_late = (
+            refusal_times and refusal_times[-1] > refusal_times[0] + SIZE_REFUSAL_TIMEOUT_S + 1
+        )
+        if not target.startswith("/v1/updates") or is_late:
+            return forward()
+        refusal_times.append(time.monotonic())
+        elapsed_s = refusal_times[-1] - refusal_times[0]
+        return lasting_refusal if 0 < elapsed_s <= SIZE_REFUSAL_TIMEOUT_S + 1 else isolated_refusal
+
+    return run_http_proxy(cluster.get_http_port(0), handle_request)
+
+
+def test_only_consecutive_size_refusals_end_the_retries(cluster, tmp_path, caplog):
+    def import_file(name, *refusals):
+        # Different contents are different jobs.
+        path = write_path_graph(tmp_path / f"{name}.csv", len(name))
+        with run_refusing_proxy(cluster, *refusals) as endpoint:
+            result = run_import(cluster, path, endpoint)
+        assert ("warning: retrying" in result.stderr) == (name == "full"), result.stderr
+        return result.returncode == 0
+
+    def put_link(name, *refusals):
+        with (
+            run_refusing_proxy(cluster, *refusals) as endpoint,
+            spantree.Client(endpoint, discover_nodes=False, timeout_s=TIMEOUT_S) as client,
+        ):
+            try:
+                return bool(client.apply_updates([spantree.Put(1, 1, 2, 1)]))
+            except spantree.WriteError as error:
+                assert error.code == "memory_full", name
+                return False
+
+    cases = {
+        "isolated": (OLD_SIZE_REFUSAL, OVERLOAD, True),
+        "full": (FULL_NODE, FULL_NODE, True),
+        "lasting": (SIZE_REFUSAL, SIZE_REFUSAL, False),
+        "old": (OLD_SIZE_REFUSAL, OLD_SIZE_REFUSAL, False),
+    }
+    with concurrent.futures.ThreadPoolExecutor(2 * len(cases)) as executor:
+        futures = {
+            (write.__name__, name): executor.submit(write, name, *case[:2])
+            for name, case in cases.items()
+            for write in (import_file, put_link)
+        }
+    results = {key: future.result() for key, future in futures.items()}
+    assert results == {key: cases[key[1]][2] for key in futures}
+    assert caplog.text.count("retrying until timeout_s expires") == 1
+
+
+def test_job_resumes_after_a_part_of_a_divided_request(cluster, tmp_path):
+    path = write_path_graph(tmp_path / "graph.csv", 150_000)
+    first_targets = []
+
+    def handle_request(target, forward):
+        if not target.startswith("/v1/updates"):
+            return forward()
+        if "&sequence=1&" in target and target not in first_targets:
+            first_targets.append(target)
+        # The job_checksum tells the first request from its first half.
+        if len(first_targets) < 2:
+            return SIZE_REFUSAL if "&sequence=1&" in target else OVERLOAD
+        return forward() if target == first_targets[1] else make_refusal(403, "forbidden")
+
+    with run_http_proxy(cluster.get_http_port(0), handle_request) as endpoint:
+        assert "rows 1 to 50000 were stored" in run_import(cluster, path, endpoint).stderr
+    result = cluster.run_command("import", path)
+    assert "resuming after row 50000" in result.stderr and result.returncode == 0, result.stderr
+    tree = cluster.fetch_json(0)
+    assert tree["version"] == tree["link_count"] == 150_000
