@@ -294,6 +294,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-former-member-renames-current-logs](bug-former-member-renames-current-logs.md): A former or lagging member made the current members rename their logs
 - [bug-former-replica-never-asked](bug-former-replica-never-asked.md): A slot stayed unavailable although a former replica had its checkpoint
 - [bug-free-pages-block-repair](bug-free-pages-block-repair.md): Free pages blocked a repair
+- [bug-frozen-connector-blocks-successor](bug-frozen-connector-blocks-successor.md): A frozen connector blocked its successor and other sources
 - [bug-frozen-primary-hangs-connector](bug-frozen-primary-hangs-connector.md): A primary that had stopped responding blocked the connector
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
 - [bug-full-log-blocks-truncation](bug-full-log-blocks-truncation.md): A full log prevented the checkpoints and replacements that would free it

@@ -31,7 +31,7 @@ with 500,000 UUID links and 50,000 sites each, in alternating runs on an overloa
 | 1 | 6.7, 9.1, 10.6 | 7.8, 10.5, 9.6 |
 | 2 | 7.2, 10.6, 11.1 | 9.4, 11.7, 9.3 |
 
-Concurrent copies record their site keys one batch at a time. A connector that hangs with the lock delays the others' new keys by up to 60 s.
+Concurrent copies record their site keys one batch at a time. The first version of the lock let [a frozen connector block the others](bug-frozen-connector-blocks-successor.md).
 
 **Still open** between databases or roles, as the expected failures of that test show, and for ids that have already collided, or that a running 0.2.0 assigns. Such sources share only the cluster. Neither option below was built.
 

@@ -97,6 +97,15 @@ std::string QuoteIdentifier(std::string_view name) {
   return '"' + boost::algorithm::replace_all_copy(std::string(name), "\"", "\"\"") + '"';
 }
 
+std::string QuoteLiteral(std::string_view text) {
+  std::string literal = "E'";
+  for (const char character : text) {
+    if (character == '\'' || character == '\\') literal += character;
+    literal += character;
+  }
+  return std::move(literal) + '\'';
+}
+
 void SqlArray::AddId(std::optional<uint64_t> id) {
   text_ += ',';
   text_ += id ? fmt::format_int(static_cast<int64_t>(*id)).c_str() : "NULL";

@@ -55,6 +55,7 @@ inline constexpr std::string_view kHasSynchronousStandbys =
     "current_setting('synchronous_standby_names') <> ''";
 
 std::string QuoteIdentifier(std::string_view name);
+std::string QuoteLiteral(std::string_view text);
 
 // Builds the text of an array parameter.
 class SqlArray {
@@ -110,7 +111,8 @@ class Connection {
   // No other method may be called afterwards.
   void Close() { connection_.reset(); }
 
-  // Without parameters, `sql` may hold several statements, or a replication command.
+  // Without parameters, `sql` may hold several statements, or a replication command, and the server
+  // receives all of it before it takes a lock. With parameters, it holds locks between messages.
   SqlRows Execute(const std::string& sql, std::initializer_list<std::string> parameters = {});
   // $1 is `bytes`, as a bytea.
   void ExecuteWithBytes(const std::string& sql, std::string_view bytes);

@@ -31,8 +31,7 @@ uint64_t HashIntoRange(std::string_view key, uint64_t seed, const IdRange& range
 
 }  // namespace
 
-bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
-                       const SourceTable& table) {
+bool HasLinksOfFormat1(Connection reader, const SyncOptions& options, const SourceTable& table) {
   ServiceClient service(options.client);
   if (service.ReadVersion() == Version(0)) return false;
   // A key that needs a conversion to UTF-8 only fails to match.
@@ -43,7 +42,6 @@ bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
                                                 HashSourceName(options.source), kMappedIdRange));
     }
   };
-  Connection reader = connection.OpenSibling();
   reader.Execute("BEGIN READ ONLY");
   ReadAllRows(reader, table, add_ids, kMaxLinksPerQuery);
   if (query.link_ids.empty()) return false;
@@ -159,64 +157,77 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
       id_array.AddId(id);
       key_array.AddText(key);
     }
-    const std::initializer_list<std::string> parameters = {id_array.Finish(), key_array.Finish()};
-    if (InsertKeys(parameters, rehash_count > 0) == entries.size()) return;
-    const SqlRows collisions = connection_.Execute(fmt::format(R"(
-        SELECT number - 1
-        FROM unnest($1::bigint[], $2::text[]) WITH ORDINALITY AS batch(id, key, number)
+    const std::string batch_query =
+        fmt::format("SELECT unnest({}::bigint[]) AS id, unnest({}::text[]) AS key",
+                    QuoteLiteral(id_array.Finish()), QuoteLiteral(key_array.Finish()));
+    std::optional<uint64_t> inserted_count;
+    while (!inserted_count) inserted_count = InsertKeys(batch_query, rehash_count > 0);
+    if (inserted_count == entries.size()) return;
+    const SqlRows collisions =
+        connection_.Execute(fmt::format(R"(
+        SELECT number - 1 FROM ({}, generate_series(1, {}) AS number) AS batch
         WHERE NOT EXISTS (SELECT FROM {} stored WHERE stored.id = batch.id AND stored.key = batch.key))",
-                                                               table_),
-                                                   parameters);
+                                        batch_query, entries.size(), table_));
     for (int row = 0; row < collisions.GetRowCount(); ++row) {
       keys.push_back(entries.at(collisions.GetInteger(row, 0)).second);
     }
   }
 }
 
-// The lock orders the insertions of all sources, except between those with ranges of their own. The
-// timeout releases the lock of a connector that hangs.
-uint64_t KeyMapping::InsertKeys(std::initializer_list<std::string> parameters, bool is_rehashed) {
-  connection_.Execute(
-      fmt::format("BEGIN; SET LOCAL idle_in_transaction_session_timeout = '60s'; "
-                  "SELECT pg_advisory_xact_lock{}(hashtextextended('spantree.{}', 0))",
-                  id_range_ == kMappedIdRange ? "" : "_shared", table_name_));
-  std::string sql = fmt::format(
-      "INSERT INTO {} SELECT id, key, {} "
-      "FROM (SELECT unnest($1::bigint[]), unnest($2::text[])) AS batch(id, key) WHERE true",
-      table_, is_rehashed);
+// The lock orders the insertions of all sources, except between those with ranges of their own. One
+// message takes and releases it, so a connector that is paused or cut off cannot retain it.
+std::optional<uint64_t> KeyMapping::InsertKeys(std::string_view batch_query, bool is_rehashed) {
   const std::vector<std::string> other_tables = ListOtherTables();
+  SqlArray table_array;
+  std::string conditions;
   for (const std::string& table : other_tables) {
+    table_array.AddText(table);
     // The first condition is evaluated once. OFFSET keeps the planner from hashing the whole table.
-    sql += fmt::format(R"(
+    conditions += fmt::format(R"(
         AND ((SELECT min(id) > {2} FROM {0} WHERE id >= {1}) IS NOT FALSE OR NOT EXISTS (
           SELECT FROM {0} other WHERE other.id = batch.id AND other.key <> batch.key OFFSET 0)))",
-                       table, id_range_.min, id_range_.max);
+                              table, id_range_.min, id_range_.max);
     // Equal site keys need one id, even after the source with the colliding key is removed.
     if (subject_ == Subject::kSites && !is_rehashed)
-      sql += fmt::format(" AND batch.key NOT IN (SELECT key FROM {} WHERE is_rehashed)", table);
+      conditions +=
+          fmt::format(" AND batch.key NOT IN (SELECT key FROM {} WHERE is_rehashed)", table);
   }
   try {
-    const SqlRows insertion = connection_.Execute(sql + " ON CONFLICT DO NOTHING", parameters);
-    connection_.Execute("COMMIT");
-    return insertion.GetAffectedRowCount();
+    const SqlRows result = connection_.Execute(fmt::format(
+        R"(
+        SELECT pg_advisory_xact_lock{}(hashtextextended('spantree.{}', 0));
+        WITH tables AS (SELECT ARRAY({}) = {}::text[] AS are_unchanged),
+        insertion AS (
+          INSERT INTO {} SELECT id, key, {} FROM ({}) AS batch
+          WHERE (TABLE tables) {} ON CONFLICT DO NOTHING RETURNING id)
+        SELECT (SELECT count(*) FROM insertion) FROM tables WHERE are_unchanged)",
+        id_range_ == kMappedIdRange ? "" : "_shared", table_name_, FormatOtherTablesQuery(),
+        QuoteLiteral(table_array.Finish()), table_, is_rehashed, batch_query, conditions));
+    if (result.GetRowCount() == 0) return std::nullopt;
+    return result.GetInteger(0, 0);
   } catch (const TransientError&) {
     throw;
   } catch (const std::runtime_error&) {
-    connection_.Execute("ROLLBACK");
     if (ListOtherTables() == other_tables) throw;
-    throw TransientError("the schema of another source was dropped or renamed");
+    return std::nullopt;
   }
 }
 
 // Another role's table could run code with this role's privileges.
-std::vector<std::string> KeyMapping::ListOtherTables() {
-  const SqlRows rows = connection_.Execute(R"(
-      SELECT pg_class.oid::regclass FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-      WHERE relname = $1 AND nspname ^@ 'spantree_' AND relkind = 'r' AND pg_class.oid <> $2::regclass
-        AND nspowner = relowner AND relowner = (SELECT relowner FROM pg_class WHERE oid = $2::regclass)
+std::string KeyMapping::FormatOtherTablesQuery() const {
+  return fmt::format(R"(
+      SELECT pg_class.oid::regclass::text
+      FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE relname = '{0}' AND nspname ^@ 'spantree_' AND relkind = 'r'
+        AND pg_class.oid <> '{1}'::regclass AND nspowner = relowner
+        AND relowner = (SELECT relowner FROM pg_class WHERE oid = '{1}'::regclass)
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'is_rehashed')
       ORDER BY pg_class.oid)",
-                                           {table_name_, table_});
+                     table_name_, table_);
+}
+
+std::vector<std::string> KeyMapping::ListOtherTables() {
+  const SqlRows rows = connection_.Execute(FormatOtherTablesQuery());
   std::vector<std::string> tables;
   tables.reserve(rows.GetRowCount());
   for (int row = 0; row < rows.GetRowCount(); ++row) tables.emplace_back(rows.GetText(row, 0));

@@ -19,8 +19,7 @@ IdRange GetMappedLinkIdRange(std::string_view name);
 
 // Whether the service has links with the ids that a sample of the table's keys has in format 1.
 // They remain from a removed connector, and would get a second id in format 2.
-bool HasLinksOfFormat1(Connection& connection, const SyncOptions& options,
-                       const SourceTable& table);
+bool HasLinksOfFormat1(Connection reader, const SyncOptions& options, const SourceTable& table);
 
 class KeyMapping {
  public:
@@ -36,9 +35,10 @@ class KeyMapping {
  private:
   void ConvertToUtf8(std::span<RowKey* const> keys);
   void RecordKeys(std::vector<std::string_view> keys);
-  // Inserts the (id, key) pairs of the two arrays in `parameters`, unless a source has given that
-  // id to another key. Returns the number of new rows.
-  uint64_t InsertKeys(std::initializer_list<std::string> parameters, bool is_rehashed);
+  // Inserts the (id, key) rows of `batch_query`, unless a source has given that id to another key.
+  // Returns the number of new rows, or nullopt if a source was added or removed during the call.
+  std::optional<uint64_t> InsertKeys(std::string_view batch_query, bool is_rehashed);
+  std::string FormatOtherTablesQuery() const;
   std::vector<std::string> ListOtherTables();
   uint64_t HashKey(std::string_view key, uint64_t rehash_count) const;
   // Returns false if the key was in the cache.

@@ -88,6 +88,20 @@ bool TryAcquireLock(Connection& connection, const std::string& schema, SyncLock 
   return false;
 }
 
+// The schema may not exist yet, so this is no SyncLock. Ends the sessions that hold or await it,
+// and takes it until the end of the open transaction.
+void AcquireSchemaCreationLock(Connection& connection, const std::string& schema) {
+  const std::string key = fmt::format("hashtextextended('{}', 0)", schema);
+  while (
+      !connection.Execute(fmt::format("SELECT pg_try_advisory_xact_lock({})", key)).GetBool(0, 0)) {
+    connection.Execute(fmt::format(R"(
+        SELECT pg_terminate_backend(pid, 1000) FROM pg_locks JOIN pg_database ON database = oid
+        WHERE datname = current_database() AND locktype = 'advisory' AND objsubid = 1
+          AND (classid::bigint << 32) | objid::bigint = {})",
+                                   key));
+  }
+}
+
 // The connection must hold SyncLock::kLinks.
 void UpgradeSchema(Connection& connection, const std::string& schema) {
   if (!connection.Execute("SELECT to_regclass($1)", {schema + ".copy_outbox"}).IsNull(0, 0)) return;
@@ -200,7 +214,7 @@ void CreateRollbackTrigger(Connection& connection, const std::string& schema) {
 
 SyncOwner TakeOwnership(Connection& connection, const std::string& schema) {
   connection.Execute("BEGIN");
-  connection.Execute("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", {schema});
+  AcquireSchemaCreationLock(connection, schema);
   connection.Execute(fmt::format("CREATE SCHEMA IF NOT EXISTS {}", schema));
   // Another role may have created the schema since the last check.
   ValidateSchemaOwner(connection, schema);
@@ -215,6 +229,8 @@ SyncOwner TakeOwnership(Connection& connection, const std::string& schema) {
         greatest(owner_start_time_us + 1, extract(epoch FROM clock_timestamp()) * 1000000)
       RETURNING owner, owner_start_time_us)",
                                                       schema));
+  // The creation of a slot would wait for that session's transaction.
+  while (TerminateLockHolder(connection, schema, SyncLock::kTreeTable)) continue;
   return {std::string(rows.GetText(0, 0)), rows.GetInteger(0, 1)};
 }
 

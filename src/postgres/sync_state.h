@@ -90,7 +90,8 @@ void ClearTable(Connection& connection, const std::string& table);
 // trigger removes both in the statement by which that release takes ownership.
 void CreateRollbackTrigger(Connection& connection, const std::string& schema);
 
-// Creates the schema if necessary, takes SyncLock::kLinks, and replaces SyncState::owner.
+// Creates the schema if necessary, takes SyncLock::kLinks, replaces SyncState::owner, and ends the
+// predecessor's session that writes the tree table.
 SyncOwner TakeOwnership(Connection& connection, const std::string& schema);
 // Takes SyncLock::kLinks as AcquireLock does, repeats a TakeOwnership that a failover has lost, and
 // ends the sessions of an earlier copy.

@@ -126,7 +126,9 @@ void TableFollower::Run() {
   const auto& key_types = table_.format.key_types;
   if (IsMapped(key_types[kLinkKey])) {
     if (state_.copy_number == 0 && !HasMappedLinkKeys(connection_, schema_) &&
-        HasLinksOfFormat1(connection_, options_, table_)) {
+        HasLinksOfFormat1(
+            OpenFencedSession(connection_, schema_, SyncLock::kCopyReader, *progress_.owner),
+            options_, table_)) {
       connection_.Execute(fmt::format("UPDATE {}.state SET format_version = 1", schema_));
       state_.format_version = 1;
     }

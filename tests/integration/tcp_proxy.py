@@ -9,11 +9,18 @@ from api_client import ApiClient
 from cluster_processes import Cluster
 
 
-def _forward_bytes(source: socket.socket, target: socket.socket, is_open: threading.Event) -> None:
+def _forward_bytes(
+    source: socket.socket, target: socket.socket, is_open: threading.Event, stop_marker: bytes
+) -> None:
     with source, contextlib.suppress(OSError):
         target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         try:
             while data := source.recv(1 << 16):
+                if stop_marker and stop_marker in data:
+                    index = data.index(stop_marker)
+                    target.sendall(data[:index])
+                    data = data[index:]
+                    is_open.clear()
                 is_open.wait()
                 target.sendall(data)
         finally:
@@ -21,8 +28,11 @@ def _forward_bytes(source: socket.socket, target: socket.socket, is_open: thread
 
 
 @contextlib.contextmanager
-def run_tcp_proxy(target_port: int, is_open: threading.Event) -> Iterator[int]:
-    """Yields the proxy's port. It forwards only while `is_open` is set."""
+def run_tcp_proxy(
+    target_port: int, is_open: threading.Event, stop_marker: bytes = b""
+) -> Iterator[int]:
+    """Yields the proxy's port. It forwards only while `is_open` is set, and clears that event when
+    it reaches the bytes `stop_marker` from a client."""
 
     def accept_connections() -> None:
         with contextlib.suppress(OSError):
@@ -33,8 +43,8 @@ def run_tcp_proxy(target_port: int, is_open: threading.Event) -> Iterator[int]:
                 except OSError:
                     client.close()
                     continue
-                for pair in (client, server), (server, client):
-                    arguments = *pair, is_open
+                for source, target, marker in (client, server, stop_marker), (server, client, b""):
+                    arguments = source, target, is_open, marker
                     threading.Thread(target=_forward_bytes, args=arguments, daemon=True).start()
 
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -12,6 +12,7 @@ import pytest
 from api_client import open_connection
 from cluster_processes import TIMEOUT_S, wait_until
 from synced_table import INTEGER_TABLE, format_insert
+from tcp_proxy import run_tcp_proxy
 
 
 @contextmanager
@@ -248,6 +249,34 @@ def test_second_connector_replaces_a_paused_one(sync):
         assert "has replaced this one" in first.wait_for_error()
     sync.verify_state()
     assert sync.read_version() == 500 + int(sync.server.query_value("TABLE counter"))
+
+
+@contextmanager
+def partition_connector(sync, stop_marker):
+    """Starts a connector, and cuts it off from the server once it sends `stop_marker`."""
+    is_open = threading.Event()
+    with run_tcp_proxy(sync.server.port, is_open, stop_marker.encode()) as port:
+        sync.start_connector(database=f"host=127.0.0.1 port={port} user=postgres")
+        sync.wait_until(lambda: not is_open.is_set(), f"the connector sends {stop_marker!r}")
+        yield
+
+
+@pytest.mark.parametrize(
+    "stop_marker",
+    ["CREATE TABLE spantree_postgres.state", "Irvine", "UPDATE public.tree_version SET version = 1"],
+    ids=["schema-creation", "site-key-insertion", "tree-transaction"],
+)
+def test_partitioned_connector_blocks_neither_its_successor_nor_another_source(sync, stop_marker):
+    sync.execute_sql(
+        """CREATE TABLE links (link_id int PRIMARY KEY, site_a text, site_b text, cost int);
+        CREATE TABLE other (LIKE links INCLUDING ALL);
+        INSERT INTO links VALUES (1, 'Ayr', 'Irvine', 1)"""
+    )
+    sync.start_connector(source="other", table="other", tree_table="").wait_for_log("following")
+    with partition_connector(sync, stop_marker):
+        sync.execute_sql("INSERT INTO other VALUES (2, 'Ayr', 'Troon', 1)")
+        sync.start_connector("--recopy").wait_for_log("following")
+        sync.wait_until(lambda: sync.export_links().keys() == {"1", "2"}, "both links are stored")
 
 
 @pytest.mark.parametrize("sync", [(1, "--history-size", "1KiB")], indirect=True)
