@@ -253,3 +253,22 @@ In the drain, the coordinator's stages were 43% of an epoch and the search 41%. 
 - Do writes still stall just after the import of the full graph (12 nodes)?
 
 Two faults have never been tried on the full graph: a node that dies at peak load, and one that dies during a slot split.
+
+Neither release was run on the other's machines, so the hosts may explain a part of each difference. [The manual](../docs/performance.md) has the new figures.
+
+| Run | Release 0.2.0 | Now |
+|---|---|---|
+| National graph, three times the planner's load: lag p50, p99.9; read p99 | 1,597, 5,177; 1,081 | 232, 1,012; 59 |
+| Its unanswered queries | 4% | 0 of 18M, and 0 of 6M while three nodes died |
+| Its import; a forest node's peak | 1,042 s; 24.5 GiB | 408 s; 19.7 GiB |
+| 499 nodes with ten deaths: lag p50, p99.9 | 561, 2,671 | 113, 815 |
+| Their import | 299 s | 90 s |
+
+**The unanswered queries** are gone at that size. `bench` counts a query as unanswered if it could not be sent for 1 s, because its reader had 256 requests open.
+So they were no errors, but a read latency that had stayed high. Which change lowered it was not isolated.
+
+**The 499 nodes** were unhealthy by design. A dead node's replicas are rebuilt only after the `--replacement-timeout` of 60 s, and the earlier run looked after 25 s.
+This run was healthy 69 s after the last death. The fault plan missed the leader, whose role had moved, so a second run killed it. The coordinator changed
+about every 7 s among the one-core forest nodes, which was not traced. The program had two further commits, for drains and recoveries, which the run did not use.
+
+Both clusters were verified: the final tree, and sampled answers at 4 and 8 versions. They cost 95 and 120 core-hours.
