@@ -217,6 +217,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer
 - [bug-commands-ignore-timeout](bug-commands-ignore-timeout.md): Commands waited 30 s for a paused node, whatever `--timeout` was
 - [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority
+- [bug-compaction-backlog-exceeds-memory](bug-compaction-backlog-exceeds-memory.md): A pause, an overload or a slow checkpoint took a full node beyond its memory
 - [bug-compaction-stalls-raft](bug-compaction-stalls-raft.md): A compaction of the log stalled its Raft thread
 - [bug-concurrent-look-alikes](bug-concurrent-look-alikes.md): Two concurrent writes stored look-alike spellings as two sites
 - [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other

@@ -230,16 +230,18 @@ void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMess
 }
 
 MemoryReserve ForestService::GetMemoryReserve() const {
-  if (!components_) return {};
+  if (!components_ && base_site_count_ == 0) return {};
   // A rebuild holds two bases and the layers, and so does the replay of its epochs after a restart.
-  const ForestReplica& replica = components_->replica;
-  const uint64_t site_count = replica.CountSites();
+  const uint64_t site_count = components_ ? components_->replica.CountSites() : base_site_count_;
   // A larger node sets the pace of the epochs, so this one's layers grow further during a rebuild.
   const uint64_t bytes_per_site = larger_node_state_ == LargerNodeState::kServing
                                       ? kMemoryBytesPerNewSite
                                       : kMemoryBytesPerSite;
   // After a bulk run the history is empty, and the graph must not take its memory.
-  return {bytes_per_site * site_count + replica.history().GetUnusedBytes(site_count) +
+  const uint64_t history_bytes = components_
+                                     ? components_->replica.history().GetUnusedBytes(site_count)
+                                     : options().history_bytes;
+  return {bytes_per_site * site_count + history_bytes +
           GetEpochReserveBytes(ServiceKind::kForest, runtime().GetMemoryLimitBytes())};
 }
 

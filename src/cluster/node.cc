@@ -14,10 +14,13 @@ namespace {
 
 NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity, Membership membership,
                           std::shared_ptr<ProtocolState> protocol) {
+  const uint64_t max_history_bytes = GetMaxHistoryBytes(identity.node().memory_bytes());
   if (options.history_bytes == ClusterOptions().history_bytes) {
-    options.history_bytes =
-        std::min(options.history_bytes, GetMaxHistoryBytes(identity.node().memory_bytes()));
+    options.history_bytes = std::min(options.history_bytes, max_history_bytes);
   }
+  options.max_recent_history_bytes = std::min(options.max_recent_history_bytes, max_history_bytes);
+  options.max_retained_splice_bytes =
+      std::min(options.max_retained_splice_bytes, max_history_bytes / 2);
   membership.history.set_cluster_id(membership.placement.cluster_id());
   return {options,
           std::move(identity),

@@ -22,6 +22,10 @@ enum class Contents : uint8_t { kZero, kArbitrary };
 // saves most TLB misses and page faults. Thread-safe. Throws std::bad_alloc.
 void* AllocateBytes(size_t byte_count, Contents contents);
 void FreeBytes(void* bytes, size_t byte_count);
+// Returns a mapped block with arbitrary contents. It is rounded up to whole huge pages unless
+// memory is short: that wastes 1 MiB per array, and a forest has dozens.
+void* AllocateHugePages(size_t byte_count);
+void FreeHugePages(void* bytes, size_t byte_count);
 // The bytes in use in large blocks, which malloc does not count.
 size_t GetMappedArrayBytes();
 // The bytes of freed blocks that stay resident for reuse.

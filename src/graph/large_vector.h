@@ -27,14 +27,14 @@ struct HugePageAllocator {
   Value* allocate(size_t count) {
     const size_t byte_count = count * sizeof(Value);
     if (byte_count < kMinMappedBytes) return std::allocator<Value>().allocate(count);
-    return static_cast<Value*>(AllocateBytes(RoundUpToHugePage(byte_count), Contents::kArbitrary));
+    return static_cast<Value*>(AllocateHugePages(byte_count));
   }
 
   void deallocate(Value* values, size_t count) {
     if (count * sizeof(Value) < kMinMappedBytes) {
       std::allocator<Value>().deallocate(values, count);
     } else {
-      FreeBytes(values, RoundUpToHugePage(count * sizeof(Value)));
+      FreeHugePages(values, count * sizeof(Value));
     }
   }
 

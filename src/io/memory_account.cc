@@ -52,13 +52,26 @@ uint64_t MemoryAccount::GetReservedBytes(MemoryUse use) const {
   return totals.guaranteed_bytes + totals.further_bytes;
 }
 
-uint64_t MemoryAccount::MeasureWithPendingBytes(uint64_t pending_bytes, uint64_t max_bytes) const {
-  uint64_t array_bytes = 0;
+uint64_t MemoryAccount::MeasureWithPendingBytes(uint64_t pending_bytes, uint64_t max_bytes,
+                                                uint64_t excess_array_bytes) const {
+  uint64_t array_bytes = excess_array_bytes;
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [service, byte_count] : peak_array_bytes_) array_bytes += byte_count;
   }
   return measure_(array_bytes, SubtractOrZero(max_bytes, pending_bytes)) + pending_bytes;
+}
+
+void PeakExcess::SetByteCount(uint64_t byte_count) {
+  account_->excess_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
+}
+
+bool PeakExcess::FitsFreeMemory() const {
+  if (byte_count_ == 0) return true;
+  const uint64_t max_bytes = account_->threshold_bytes();
+  const auto& snapshots = account_->totals_[static_cast<size_t>(MemoryUse::kSnapshot)];
+  return account_->MeasureWithPendingBytes(snapshots.unallocated_bytes, max_bytes,
+                                           account_->excess_bytes_) <= max_bytes;
 }
 
 MemoryReservation::MemoryReservation(MemoryReservation&& other) noexcept

@@ -69,6 +69,7 @@ class MemoryAccount {
 
  private:
   friend class MemoryReservation;
+  friend class PeakExcess;
 
   struct UseTotals {
     std::atomic<uint64_t> guaranteed_bytes = 0;
@@ -77,14 +78,36 @@ class MemoryAccount {
     std::atomic<bool> has_overdraft = false;
   };
 
-  uint64_t MeasureWithPendingBytes(uint64_t pending_bytes, uint64_t max_bytes) const;
+  uint64_t MeasureWithPendingBytes(uint64_t pending_bytes, uint64_t max_bytes,
+                                   uint64_t excess_array_bytes = 0) const;
 
   const uint64_t limit_bytes_;
   const Measurer measure_;
   std::atomic<uint64_t> threshold_bytes_ = limit_bytes_;
   std::array<UseTotals, kMemoryUseCount> totals_;
+  std::atomic<uint64_t> excess_bytes_ = 0;  // Of all PeakExcess objects.
   mutable std::mutex mutex_;
   std::map<ServiceKind, uint64_t> peak_array_bytes_;  // Requires mutex_.
+};
+
+// By how much one replica's arrays exceed their planned peak, because its compaction is behind. The
+// replicas of a node share its free memory for that, and wait for their compaction without it. An
+// excess is temporary, so it does not make the node full.
+class PeakExcess {
+ public:
+  explicit PeakExcess(std::shared_ptr<MemoryAccount> account) : account_(std::move(account)) {}
+  PeakExcess(const PeakExcess&) = delete;
+  PeakExcess& operator=(const PeakExcess&) = delete;
+  ~PeakExcess() { SetByteCount(0); }
+
+  void SetByteCount(uint64_t byte_count);
+  // True if this excess is 0, or if that of all replicas fits below the threshold. The margin above
+  // the threshold is left to epochs and requests. It may read a file.
+  bool FitsFreeMemory() const;
+
+ private:
+  const std::shared_ptr<MemoryAccount> account_;
+  uint64_t byte_count_ = 0;
 };
 
 // Holds bytes of a MemoryAccount until it is destroyed. It starts with none.

@@ -25,12 +25,13 @@ class ReadServer {
   using PayloadLoader = std::function<void(std::vector<Entry>, Callback<std::vector<Entry>>)>;
 
   ReadServer(Rpc& rpc, const Raft& raft, const LogState& committed, PayloadDistributor& distributor,
-             PayloadLoader load_payloads)
+             size_t max_cache_bytes, PayloadLoader load_payloads)
       : rpc_(rpc),
         raft_(raft),
         committed_(committed),
         distributor_(distributor),
-        load_payloads_(std::move(load_payloads)) {}
+        load_payloads_(std::move(load_payloads)),
+        partitions_(max_cache_bytes) {}
 
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);
   // Call it when the committed state has advanced.
@@ -57,7 +58,7 @@ class ReadServer {
   const LogState& committed_;
   PayloadDistributor& distributor_;
   const PayloadLoader load_payloads_;
-  SlotPartitionCache partitions_{32 << 20};
+  SlotPartitionCache partitions_;
   std::map<uint64_t, Read> waiting_reads_;
   uint64_t last_read_id_ = 0;
   size_t load_count_ = 0;

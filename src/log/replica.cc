@@ -32,6 +32,7 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       distributor_(rpc_, context.failure_monitor, raft_, context.options.relay),
       transport_(runtime_, distributor_, std::bind_front(&Replica::HandleRaftMessage, this)),
       read_server_(rpc_, raft_, committed_, distributor_,
+                   /*max_cache_bytes=*/context_.options.segment_bytes / 2,
                    std::bind_front(&Replica::LoadPayloads, this)) {
   // This also removes a token that has been refused.
   if (const auto& store = context_.options.resume_token_store) store->StoreTokens(stored_tokens_);

@@ -325,6 +325,8 @@ std::vector<Link> LinkStore::FindLinks(std::span<const LinkId> ids) const {
 
 uint64_t LinkStore::GetLinkCount() const { return CountLiveLinks(tiers_); }
 
+uint64_t LinkStore::CountDeadLinks() const { return CountStoredLinks(tiers_) - GetLinkCount(); }
+
 size_t LinkStore::GetTierCount() const { return tiers_.size(); }
 
 }  // namespace spantree

@@ -107,6 +107,8 @@ class LinkStore {
   // Omits the links that are absent.
   std::vector<Link> FindLinks(std::span<const LinkId> ids) const;
   uint64_t GetLinkCount() const;
+  // The replaced and deleted links that no job has removed yet.
+  uint64_t CountDeadLinks() const;
   size_t GetTierCount() const;
 
  private:

@@ -57,7 +57,7 @@ DeltaPipeline::DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest,
 
 void DeltaPipeline::ReplaceForest(std::unique_ptr<Forest> forest) {
   pending_lifetime_.Renew();
-  forest_.emplace(runtime_, std::move(forest), [this] {
+  forest_.emplace(runtime_, budget_, std::move(forest), [this] {
     // The old view would keep a replaced base in memory.
     const bool is_applied = state_.pending && state_.pending->view;
     (is_applied ? state_.pending->view : state_.view) = forest_->GetView();

@@ -38,11 +38,15 @@ class DeltaPipeline {
   // Continues with a committed forest to which no splice leads. Requires an empty queue.
   void RestartHistory(std::unique_ptr<Forest> forest, NodeId coordinator);
 
-  // A replay is faster than the epochs were. If it outran the rebuilds of the base, a forest that
-  // fitted into the node's memory could exceed it at every start. So deltas wait for an overdue
-  // rebuild until this call.
+  // Until this call, deltas wait for an overdue rebuild even if the node has free memory, which its
+  // other replicas may need to load.
   void FinishReplay() { is_replaying_ = false; }
   bool IsAwaitingRebuild() const { return forest_->IsAwaitingRebuild(); }
+
+  // Returns a function that writes state().view once, on any thread.
+  std::function<void(const BlockSink&)> PrepareCheckpoint() {
+    return budget_.PrepareCheckpoint(state_.view);
+  }
 
   // A slot is loading, so the history retains more splices for a while.
   void RetainSplices();
@@ -68,6 +72,7 @@ class DeltaPipeline {
   const ClusterOptions& options_;
   const Task on_progress_;
   ForestState state_;
+  ForestBudget budget_{runtime_.GetMemoryAccount()};
   std::optional<MaintainedForest> forest_;  // Always set. At the pending epoch, if there is one.
   std::deque<std::shared_ptr<const DeltaRecord>> committed_deltas_;
   std::map<Epoch, wire::DeltaProposal> proposals_;  // By base epoch.

@@ -11,9 +11,6 @@ namespace {
 
 // In a larger graph a shard's pauses are longer, and so is the reload of one that falls behind.
 constexpr uint64_t kSitesPerHistorySize = 13'000'000;
-constexpr uint64_t kMaxRetainedSpliceBytes = 64 << 20;
-// The limit for the epochs of min_history_duration, if history_bytes is smaller.
-constexpr uint64_t kMaxRecentEpochBytes = 32 << 20;
 
 bool IsVersionGap(const UpdateRecord& record) { return record.encoded_updates.empty(); }
 
@@ -59,6 +56,8 @@ wire::SpliceRun DescribeSpliceRun(const ForestView& view) {
 EpochHistory::EpochHistory(const ForestView& view, const ClusterOptions& options)
     : max_bytes_(options.history_bytes),
       min_duration_(options.min_history_duration),
+      max_recent_bytes_(options.max_recent_history_bytes),
+      max_retained_splice_bytes_(options.max_retained_splice_bytes),
       first_version_(view.GetVersion()),
       last_version_(view.GetVersion()),
       committed_epochs_(std::make_shared<CommittedEpochs>(view.GetVersion())),
@@ -123,10 +122,10 @@ void EpochHistory::AddEpoch(const ForestView& view, EncodedEpoch epoch, TimePoin
   // Shards are normally one epoch behind, and the slower replicas of a slot two.
   while (byte_count_ - exempt_bytes > max_bytes && epochs_.size() > 2) {
     const bool is_recent = now - GetSpliceOfOldestEpoch().time < min_duration_;
-    if (is_recent && byte_count_ - exempt_bytes <= kMaxRecentEpochBytes) break;
+    if (is_recent && byte_count_ - exempt_bytes <= max_recent_bytes_) break;
     DropOldestEpoch();
   }
-  while (retained_splice_bytes_ > (retains_splices_ ? kMaxRetainedSpliceBytes : 0)) {
+  while (retained_splice_bytes_ > (retains_splices_ ? max_retained_splice_bytes_ : 0)) {
     retained_splice_bytes_ -= GetByteCount(splices_.front());
     splices_.pop_front();
   }
@@ -193,7 +192,7 @@ bool EpochHistory::ExceedsSpliceLimit(Epoch from_epoch) const {
   for (size_t index = splices_.size() - (epoch_ - from_epoch); index < splices_.size(); ++index) {
     byte_count += GetByteCount(splices_[index]);
   }
-  return byte_count > kMaxRetainedSpliceBytes;
+  return byte_count > max_retained_splice_bytes_;
 }
 
 std::vector<std::shared_ptr<const SharedPayload>> EpochHistory::ListSplices(

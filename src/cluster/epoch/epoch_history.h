@@ -94,6 +94,8 @@ class EpochHistory {
 
   uint64_t max_bytes_;
   Duration min_duration_;
+  uint64_t max_recent_bytes_;
+  uint64_t max_retained_splice_bytes_;
   uint64_t byte_count_ = 0;
   uint64_t backlog_bytes_ = 0;  // The part of `byte_count_` for updates that await their epoch.
   bool retains_splices_ = false;

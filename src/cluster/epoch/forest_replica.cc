@@ -145,13 +145,9 @@ void ForestReplica::TrackLag(Epoch last_epoch, bool has_next_delta) {
 }
 
 void ForestReplica::WriteCheckpointIfDue() {
-  checkpointer_.WriteIfDue(
-      {view()->GetEpoch(), view()->GetVersion()},
-      view()->GetSummary().site_count * kCheckpointBytesPerSite, [this] {
-        // The writer is called once, and its copies must not retain the view.
-        return [holder = std::make_shared<std::shared_ptr<const ForestView>>(view())](
-                   const BlockSink& sink) { ForestView::WriteBlocks(std::move(*holder), sink); };
-      });
+  checkpointer_.WriteIfDue({view()->GetEpoch(), view()->GetVersion()},
+                           view()->GetSummary().site_count * kCheckpointBytesPerSite,
+                           [this] { return pipeline_.PrepareCheckpoint(); });
 }
 
 bool ForestReplica::HasLogContact() const {

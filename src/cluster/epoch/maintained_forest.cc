@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace spantree {
+namespace {
+
+constexpr Duration kRebuildRetryDelay = std::chrono::milliseconds(100);
+
+}  // namespace
 
 void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, bool awaits_rebuild,
                                     Task done) {
@@ -17,9 +22,11 @@ void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, b
           retry();
         }));
   }
-  if (awaits_rebuild && forest_->IsRebuildOverdue()) {
+  budget_.RecordView(*GetView());
+  if (forest_->IsRebuildOverdue() && (awaits_rebuild || !budget_.CanGrowLayers())) {
     deferred_modification_ = retry;
-    return;
+    // Afterwards a job runs, or the rebuild is postponed. The end of either retries this call.
+    return AdvanceCompaction(/*is_idle=*/false);
   }
   phase_ = Phase::kApplying;
   runtime_.RunInBackground(
@@ -55,15 +62,32 @@ void MaintainedForest::AdvanceCompaction(bool is_idle) {
     finish();
     on_compacted_();
   }
+  budget_.RecordView(*GetView());
   const Lane lane = forest_->IsRebuilding() ? Lane::kSecondCompute : Lane::kCompute;
-  std::optional<BackgroundJob> job = forest_->StartCompaction(is_idle);
+  std::optional<BackgroundJob> job =
+      forest_->StartCompaction(is_idle, [this] { return CanStartRebuild(); });
   if (!job) return;
   auto handle_result = [this, finish = std::move(job->finish)] {
     finished_jobs_.push_back(finish);
-    StartCompactionIfDue(/*is_idle=*/false);
-    if (deferred_modification_) std::exchange(deferred_modification_, nullptr)();
+    ResumeDeferredWork();
   };
   runtime_.RunInBackground(lane, std::move(job->run), lifetime_.Guard(std::move(handle_result)));
+}
+
+bool MaintainedForest::CanStartRebuild() {
+  if (is_rebuild_postponed_) return false;
+  if (budget_.CanStartRebuild()) return true;
+  is_rebuild_postponed_ = true;
+  runtime_.Schedule(kRebuildRetryDelay, lifetime_.Guard([this] {
+    is_rebuild_postponed_ = false;
+    ResumeDeferredWork();
+  }));
+  return false;
+}
+
+void MaintainedForest::ResumeDeferredWork() {
+  StartCompactionIfDue(/*is_idle=*/false);
+  if (deferred_modification_) std::exchange(deferred_modification_, nullptr)();
 }
 
 }  // namespace spantree

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/epoch/forest_budget.h"
 #include "forest/forest.h"
 #include "io/lifetime.h"
 #include "io/runtime.h"
@@ -15,11 +16,15 @@ namespace spantree {
 class MaintainedForest {
  public:
   // `on_compacted` is called when the view has been replaced by an equal one with fewer layers.
-  MaintainedForest(Runtime& runtime, std::unique_ptr<Forest> forest, Task on_compacted)
-      : runtime_(runtime), forest_(std::move(forest)), on_compacted_(std::move(on_compacted)) {}
+  MaintainedForest(Runtime& runtime, ForestBudget& budget, std::unique_ptr<Forest> forest,
+                   Task on_compacted)
+      : runtime_(runtime),
+        budget_(budget),
+        forest_(std::move(forest)),
+        on_compacted_(std::move(on_compacted)) {}
 
-  // Neither may be called between ModifyForest and its `done`. With `awaits_rebuild`, the deltas
-  // wait while the layers are too large for the running rebuild of the base.
+  // Neither may be called between ModifyForest and its `done`. The deltas wait for an overdue
+  // rebuild of the base if `awaits_rebuild`, or if the budget has no memory for larger layers.
   std::shared_ptr<const ForestView> GetView() const { return forest_->GetView(); }
   void ModifyForest(std::function<void(Forest&)> apply_deltas, bool awaits_rebuild, Task done);
   bool IsAwaitingRebuild() const { return static_cast<bool>(deferred_modification_); }
@@ -33,13 +38,17 @@ class MaintainedForest {
   void FinishIndexing();
   // Installs the results of finished jobs, and starts a job if one is due.
   void AdvanceCompaction(bool is_idle);
+  bool CanStartRebuild();
+  void ResumeDeferredWork();
 
   Runtime& runtime_;
+  ForestBudget& budget_;
   const std::shared_ptr<Forest> forest_;  // Lane::kEpoch has it during Phase::kApplying.
   const Task on_compacted_;
   Phase phase_ = Phase::kIndexed;
   std::vector<Task> finished_jobs_;  // BackgroundJob::finish of each.
-  Task deferred_modification_;       // Retried after each compaction job.
+  Task deferred_modification_;
+  bool is_rebuild_postponed_ = false;  // A timer then calls ResumeDeferredWork.
   Lifetime lifetime_;
   Lifetime view_lifetime_;
 };

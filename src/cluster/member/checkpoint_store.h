@@ -43,6 +43,10 @@ class CheckpointStore {
   void RecordStorageFailure(std::string_view cause);
   void RecordCorruptCheckpoint() { ++corrupt_checkpoint_count_; }
 
+  // A slot replica holds a token for as long as its checkpoint has a snapshot of its links.
+  std::shared_ptr<const void> CreateSnapshotToken() const { return snapshot_token_; }
+  bool HasSnapshot() const { return snapshot_token_.use_count() > 1; }
+
   // For the service.
 
   void HandleTransferRequest(const Caller& caller, const wire::CheckpointMessage& request) {
@@ -61,6 +65,7 @@ class CheckpointStore {
   ServiceContext& service_;
   CheckpointServer server_;
   SourceSpeedTable source_speeds_;
+  const std::shared_ptr<const void> snapshot_token_ = std::make_shared<int>();
   bool is_log_full_ = false;
   Version required_version_;
   Version truncated_version_;

@@ -1,12 +1,20 @@
 #include "cluster/slot/labelled_store.h"
 
 #include "cluster/codec/tour_codec.h"
+#include "cluster/topology/sizing.h"
 #include "graph/array_codec.h"
 #include "graph/malloc_arenas.h"
 #include "graph/page_pool.h"
 #include "shard/segment.h"
 
 namespace spantree {
+namespace {
+
+// The node's reserves cover one dead link per this many live ones. A rebuild is overdue by then.
+constexpr uint64_t kLinksPerReservedDeadLink = 8;
+constexpr uint64_t kNegligibleDeadLinkCount = 20'000;  // About 1 MB.
+
+}  // namespace
 
 SpliceRun::SpliceRun(const wire::SpliceRun& run)
     : epoch(run.epoch()), version(run.version()), tour_hash(run.tour_hash()) {
@@ -49,8 +57,16 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
   version_ = version;
   label_epoch_ = run.epoch;
   tour_hash_ = run.tour_hash;
+  UpdateExcess();
   // The caller's search and its next poll come first.
   runtime_.Schedule(Duration(0), lifetime_.Guard([this] { StartCompactionIfDue(); }));
+}
+
+void LabelledStore::UpdateExcess() {
+  const uint64_t dead_count = links_.CountDeadLinks();
+  const uint64_t reserved_count =
+      links_.GetLinkCount() / kLinksPerReservedDeadLink + kNegligibleDeadLinkCount;
+  excess_.SetByteCount((dead_count - std::min(dead_count, reserved_count)) * kMemoryBytesPerLink);
 }
 
 void LabelledStore::StartCompactionIfDue() {
@@ -60,10 +76,13 @@ void LabelledStore::StartCompactionIfDue() {
 
 void LabelledStore::RunCompaction(Lane lane, std::optional<BackgroundJob> job) {
   if (!job) return;
+  ++running_job_count_;
   // Tiers added during the job are merged next, even if no further epoch arrives.
   runtime_.RunInBackground(lane, std::move(job->run),
                            lifetime_.Guard([this, finish = std::move(job->finish)] {
+                             --running_job_count_;
                              finish();
+                             UpdateExcess();
                              StartCompactionIfDue();
                            }));
 }

@@ -7,6 +7,7 @@
 
 #include "cluster/slot/no_op_log.h"
 #include "io/lifetime.h"
+#include "io/memory_account.h"
 #include "io/runtime.h"
 #include "shard/link_store.h"
 
@@ -42,8 +43,11 @@ class LabelledStore {
   // `encoded_labels` are positions at run.epoch.
   void Advance(const SpliceRun& run, std::span<const Update> updates,
                std::string_view encoded_labels, Version version);
+  // True while the compaction is so far behind that further updates would exceed the memory.
+  bool AwaitsCompaction() const { return running_job_count_ > 0 && !excess_.FitsFreeMemory(); }
 
  private:
+  void UpdateExcess();
   void StartCompactionIfDue();
   void RunCompaction(Lane lane, std::optional<BackgroundJob> job);
 
@@ -53,6 +57,8 @@ class LabelledStore {
   Version version_;
   Epoch label_epoch_;
   uint64_t tour_hash_ = 0;
+  size_t running_job_count_ = 0;
+  PeakExcess excess_{runtime_.GetMemoryAccount()};
   TimePoint advance_time_ = runtime_.GetTime();
   Lifetime lifetime_;
 };

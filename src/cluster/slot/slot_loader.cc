@@ -36,12 +36,14 @@ void SlotLoader::LoadCheckpoint() {
   checkpointer_.FindRecoveryPoint(lifetime_.Guard([this](const Result<RecoveryPoint>& point) {
     if (!point) return Restart(point.error().message);
     version_ = point->GetHeader().version;
+    base_link_count_ = point->reader ? point->reader->file_bytes() / sizeof(Link) : 0;
     ReadBlock(*point);
   }));
 }
 
 void SlotLoader::RelabelStore(std::unique_ptr<LabelledStore> store) {
   version_ = store->version();
+  base_link_count_ = store->links().GetLinkCount();
   service_.log().ReadBounds(lifetime_.Guard([this, snapshot = store->links().TakeSnapshot()](
                                                 const Result<LogBounds>& bounds) {
     // Links beyond the last epoch could wait forever for their labels.
@@ -233,6 +235,11 @@ void SlotLoader::ReadLog() {
     }
     LogInfo(service_.runtime(), "loaded slot {} at version {}", slot_.index(), version);
     return std::function(listener_.on_loaded)(std::move(store_));
+  }
+  if (store_->AwaitsCompaction()) {
+    checkpointer_.RecordProgress();
+    return service_.runtime().Schedule(service_.timeouts().retry_delay,
+                                       lifetime_.Guard([this] { ReadLog(); }));
   }
   const ReadRequest request{
       .after_version = version, .through_version = cell_version_, .filter = slot_};

@@ -43,6 +43,10 @@ class SlotLoader {
 
   // The version of the store, once it contains the whole checkpoint.
   std::optional<Version> replayed_version() const { return replayed_version_; }
+  // The links that the load holds or will read from its checkpoint, without staged puts.
+  uint64_t GetLinkCount() const {
+    return store_ ? store_->links().GetLinkCount() : base_link_count_;
+  }
 
  private:
   using LabelHandler = std::function<void(const wire::LabelReply&)>;
@@ -86,6 +90,7 @@ class SlotLoader {
   std::unique_ptr<LabelledStore> store_;       // In step 3.
   Version base_version_;                       // Of the links before the staged puts.
   Version version_;                            // Of the segments.
+  uint64_t base_link_count_ = 0;               // At base_version_.
 
   // From the sort to the last block of labels, when a load waits only for what standbys need too.
   LoadOrder::Token primary_load_;

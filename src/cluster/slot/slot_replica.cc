@@ -14,6 +14,7 @@ constexpr Duration kMaxCheckpointDelay = std::chrono::seconds(5);
 SlotReplica::SlotReplica(ServiceContext& service, CheckpointStore& checkpoints, CellSelector& cells,
                          const LoadOrder& load_order, Slot slot)
     : service_(service),
+      checkpoints_(checkpoints),
       cells_(cells),
       load_order_(load_order),
       slot_(slot),
@@ -42,7 +43,7 @@ SlotLoader& SlotReplica::CreateLoader(Version min_version) {
 }
 
 void SlotReplica::AddState(wire::WorkRequest& request) const {
-  if (!store_) return;
+  if (!store_ || store_->AwaitsCompaction()) return;
   wire::WorkRequest::Slot& state = *request.add_slots();
   state.set_slot(slot_.value);
   state.set_label_epoch(store_->label_epoch().value);
@@ -115,13 +116,22 @@ void SlotReplica::WriteCheckpointIfDue() {
     if (!checkpoint_deadline_) checkpoint_deadline_ = now + kMaxCheckpointDelay;
     if (now < *checkpoint_deadline_) return;
   }
-  OfferCheckpoint(store_->version(), store_->links());
+  if (is_awaiting_disk_) return;
+  if (!checkpoints_.HasSnapshot()) return OfferCheckpoint(store_->version(), store_->links());
+  // The node has the memory for the replaced links of one slot. The disk writes one checkpoint at a
+  // time anyway, and its queue gives each replica its turn.
+  is_awaiting_disk_ = true;
+  service_.runtime().RunInBackground(
+      Lane::kBulkDisk, [] {}, lifetime_.Guard([this] {
+        is_awaiting_disk_ = false;
+        if (is_serving_) WriteCheckpointIfDue();
+      }));
 }
 
 void SlotReplica::OfferCheckpoint(Version version, LinkStore& links) {
   checkpointer_.WriteIfDue({Epoch(0), version}, links.GetLinkCount() * sizeof(Link), [&] {
     snapshot_version_ = version;
-    return [snapshot = links.TakeSnapshot(),
+    return [snapshot = links.TakeSnapshot(), token = checkpoints_.CreateSnapshotToken(),
             block_size = service_.options().links_per_checkpoint_block](const BlockSink& sink) {
       snapshot->WriteBlocks(block_size, sink);
     };
@@ -130,7 +140,9 @@ void SlotReplica::OfferCheckpoint(Version version, LinkStore& links) {
 
 uint64_t SlotReplica::GetReservedLinkCount() const {
   if (store_) return GetLinkCount();
-  return expected_link_count_ - std::min(expected_link_count_, stager_.GetPutCount());
+  // The leader has no estimate while no replica serves, as after a restart of all nodes.
+  return std::max(loader_->GetLinkCount(),
+                  expected_link_count_ - std::min(expected_link_count_, stager_.GetPutCount()));
 }
 
 void SlotReplica::FillReport(wire::ReplicaReport& report) const {

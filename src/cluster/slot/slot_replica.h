@@ -39,6 +39,7 @@ class SlotReplica {
   void OfferCheckpoint(Version version, LinkStore& links);
 
   ServiceContext& service_;
+  const CheckpointStore& checkpoints_;
   CellSelector& cells_;
   const LoadOrder& load_order_;
   const Slot slot_;
@@ -54,6 +55,8 @@ class SlotReplica {
   std::vector<Update> attempt_updates_;
   Version attempt_version_;
   std::optional<TimePoint> checkpoint_deadline_;  // Present while a rebuild delays checkpoints.
+  bool is_awaiting_disk_ = false;                 // For the end of the checkpoint in progress.
+  Lifetime lifetime_;
 };
 
 }  // namespace spantree

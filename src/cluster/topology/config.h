@@ -42,6 +42,9 @@ struct ClusterOptions {
   // The epochs of this period may exceed a small history_bytes. A shard that finds no history after
   // one round trip could never serve.
   Duration min_history_duration = std::chrono::seconds(1);
+  uint64_t max_recent_history_bytes = 32 << 20;  // The limit for the epochs of that period.
+  // The splices of older epochs, while slots load.
+  uint64_t max_retained_splice_bytes = 64 << 20;
   // Puts are refused while a node uses more than this fraction of its memory.
   double max_memory_utilization = 0.9;
   // The same from this many sites on. The rest of a forest's 2^29 is for the puts in progress.

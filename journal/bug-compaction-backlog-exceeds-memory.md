@@ -1,0 +1,42 @@
+# A pause, an overload or a slow checkpoint took a full node beyond its memory
+
+**Found by** an independent tester of the limits (a model). A node of 1,536 MiB that was paused for 20 s reached 2,132 MiB in its catch-up. A forest node of 2,048 MiB
+whose disk wrote 10 MB/s reached 2,132 too. A full node of 200 MiB had long exceeded its limit by a few MiB, for an [unknown reason](memory-account.md).
+
+## Causes
+
+A build that records the call stack of each live allocation at the peak of the resident memory showed them. It wraps the three allocation functions at link time.
+
+| Cause | Measured |
+|---|---|
+| Only a replay after a start waited for an overdue rebuild. Otherwise the layers grew without a bound, and a merge holds them three times. | About 750 MiB of layers for 2.8M sites |
+| A checkpoint retains the nodes of its base. The compactor watched only the directories, which the checkpoint does not retain. | Three copies of the nodes, 470 MiB each |
+| Each slot took its snapshot before it queued for the disk, so all of them retained replaced links. | A shard node of 256 MiB reached 302 |
+| A slot applied updates however far its compaction was behind. | About 4M dead links beside 8M live ones |
+| Three caches had fixed sizes: the log's entries by slot, the epochs of the last second, and the splices for loading slots. | Up to 32, 32 and 64 MiB, also on a node of 200 MiB |
+| Each array of at least 1 MiB was rounded up to whole huge pages. | Dozens of arrays |
+| A loading forest reserved nothing, nor did a loading slot while none served. | After a restart of all nodes |
+
+The tester's guess that concurrent reloads of slots add to the peak was not confirmed: they did not appear in it.
+
+## Fix
+
+A replica computes by how much its arrays exceed their reserve (`PeakExcess`). The replicas of a node share its free memory below the threshold for that.
+Without free memory, a delta waits for the overdue rebuild, a rebuild for the checkpoint of an older base, and a slot for its compaction.
+A node with free memory behaves as before. The slots of a node take their snapshots in turn. The three caches follow the memory limit,
+arrays are not rounded while memory is short, and a loading replica reserves the size of its checkpoint.
+
+| Considered | Result |
+|---|---|
+| Always wait for an overdue rebuild | Not built. Each large epoch of a small graph would wait, also on a large node. |
+| Abandon the checkpoint, as the tester suggested | Not built. Under sustained load no checkpoint would complete until the log has filled its disk. |
+| Reserve a third copy of the nodes | Not built. A forest node would hold a fifth less. |
+| Each replica compares its own excess with the free memory | Three slots each took all of it: 1,020 of 1,024 MiB. |
+
+## Cost
+
+A full node takes fewer updates per second in an overload, and stalls while a slow checkpoint ends.
+
+## Tests
+
+`CompactionBacklogTest` and `ForestBudgetTest` check the waits. In `test_forest_node_catches_up_within_its_limit`, a node of 288 MiB reached 396 before and 190 after.
