@@ -39,8 +39,18 @@ class ThirdCopyTest : public testing::Test {
       return scenario.WriteOnce(0, scenario.generator().DrawUpdates());
     };
     Result<VersionRange> result = write_updates();
-    for (int count = 0; result && count < 10'000; ++count, result = write_updates()) {
-      version = result->last;
+    const auto write_until_failure = [&] {
+      for (int count = 0; result && count < 10'000; ++count, result = write_updates()) {
+        version = result->last;
+      }
+    };
+    write_until_failure();
+    // A leader whose disk fills first yields to a follower, possibly during a write.
+    if (GetErrorCode(result) == wire::OUTCOME_UNKNOWN) {
+      scenario.world().RunFor(1s);
+      version = std::max(version, scenario.ReadTree().version);
+      result = write_updates();
+      write_until_failure();
     }
     EXPECT_EQ(GetErrorCode(result), wire::DISK_FULL);
     scenario.world().RunFor(15s);
