@@ -256,6 +256,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
+- [bug-drain-refused-during-resize](bug-drain-refused-during-resize.md): A drain was refused for memory that it would free
 - [bug-early-sighup-ends-node](bug-early-sighup-ends-node.md): A SIGHUP just after the start ended a node
 - [bug-election-loses-proven-capacities](bug-election-loses-proven-capacities.md): The removal of a full cluster's leader stalled
 - [bug-empty-checkpoint-lacks-tree-link](bug-empty-checkpoint-lacks-tree-link.md): The only checkpoint of a slot was accepted although it lacked a tree link
@@ -443,6 +444,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-request-parsing-exceeds-memory](bug-request-parsing-exceeds-memory.md): Parsing a request took a node beyond its memory limit
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
 - [bug-rerouted-trunks-defeat-index](bug-rerouted-trunks-defeat-index.md): Links between two intervals of one fragment defeated the index
+- [bug-resize-cancelled-without-failure](bug-resize-cancelled-without-failure.md): A wait of 5 s cancelled a slot split, which started again at once
+- [bug-resize-fills-log-disk](bug-resize-fills-log-disk.md): A slot split filled the log's disk
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes

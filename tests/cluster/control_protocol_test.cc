@@ -31,11 +31,11 @@ void ReportStorageFailure(wire::ServiceReport& report) {
 
 TEST(ControlProtocolTest, ReplacesASilentReplicaAfterTheTimeoutAndThenTruncates) {
   ControlTranscript leader;
-  EXPECT_EQ(leader.RequestStatus(), Lines{"healthy, shard 6 replaced"});
+  EXPECT_EQ(leader.RequestStatus(), Lines{"healthy, shard 6 idle"});
   leader.down_nodes = {4};
   leader.CheckpointVersion(5);
   EXPECT_EQ(leader.Run(10s), Lines());
-  EXPECT_EQ(leader.RequestStatus(), Lines{"degraded, shard 4 unreachable, shard 6 replaced"});
+  EXPECT_EQ(leader.RequestStatus(), Lines{"degraded, shard 4 unreachable, shard 6 idle"});
   EXPECT_EQ(leader.Run(2s), (Lines{"0.25 s: moving slot 0 from nodes [3 4 5] to nodes [3 5 6 4]",
                                    "0.5 s: moving slot 0 from nodes [3 5 6 4] to nodes [3 5 6]",
                                    "0.75 s: truncate at 5"}));
@@ -148,9 +148,9 @@ TEST(ControlProtocolTest, SilentProbeMakesTheClusterUnhealthyOnlyIfItsNodeHasARe
   ControlTranscript leader;
   wire::HealthReply probes;
   probes.add_silent_nodes(6);
-  EXPECT_EQ(leader.RequestStatus(probes), Lines{"healthy, shard 6 replaced"});
+  EXPECT_EQ(leader.RequestStatus(probes), Lines{"healthy, shard 6 idle"});
   probes.add_silent_nodes(5);
-  EXPECT_EQ(leader.RequestStatus(probes), Lines{"degraded, shard 6 replaced"});
+  EXPECT_EQ(leader.RequestStatus(probes), Lines{"degraded, shard 6 idle"});
 }
 
 TEST(ControlProtocolTest, DrainsANodeOnlyIfTheOthersCanHoldItsReplicas) {

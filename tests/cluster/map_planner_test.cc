@@ -50,8 +50,12 @@ class ClusterModel {
     PlanNextMap(placement, GetHealth(), /*starts_moves=*/true);
     for (const Slot slot : ListSlots(placement)) {
       if (placement.slots_size() == previous_slot_count) break;
-      ASSERT_TRUE(IsSettled(FindSlotReplicas(placement, slot), ServiceKind::kShard, slot,
-                            GetHealth().get_condition));
+      // At the switch, each slot has all its replicas on running nodes, which may be substitutes.
+      const wire::ReplicaSet& replicas = FindSlotReplicas(placement, slot);
+      const auto has_replica = [&](NodeId node) {
+        return GetHealth().get_condition({node, ServiceKind::kShard}, slot).has_replica;
+      };
+      ASSERT_GE(std::ranges::count_if(replicas.nodes(), has_replica), replicas.home_nodes_size());
     }
     // The nodes drop the replicas of a slot that has left the map.
     std::erase_if(loaded_nodes_, [this](const auto& entry) {
@@ -241,6 +245,28 @@ TEST(MapPlannerTest, NoSplitStartsWhileAllShardNodesOfAZoneAreFull) {
   model.other_bytes.clear();
   model.RunUntilSettled();
   EXPECT_EQ(model.placement.slots_size(), 9);
+}
+
+TEST(MapPlannerTest, ADrainCanUseTheMemoryOfTheNextSlots) {
+  wire::Placement placement = ClusterModel(1, 8, /*zone_count=*/1, /*slot_count=*/5).placement;
+  const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
+  ASSERT_EQ(shards.size(), 5);
+  const auto get_condition = [](Address address, Slot) {
+    return ReplicaCondition{
+        .is_healthy = true,
+        .free_memory_bytes = 1,
+        .has_replica = true,
+        .memory_bytes = address.service == ServiceKind::kShard ? kGibibyte / 4 : 0};
+  };
+  const ClusterHealth health{[](NodeId) { return NodeHealth::kHealthy; }, get_condition};
+  wire::AdminRequest request;
+  request.set_action(wire::AdminRequest::DRAIN);
+  request.add_nodes(shards.back());
+  const Result<wire::Placement> refusal = ApplyAdminRequest(placement, request, health);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("memory"));
+  *placement.mutable_next_slots() = PlaceSlots(placement, 6);
+  EXPECT_TRUE(ApplyAdminRequest(placement, request, health));
 }
 
 TEST(MapPlannerTest, TheSlotCountFollowsTheShardNodesWithATolerance) {

@@ -23,8 +23,9 @@ bool OpensSlotCheckpoint(const Envelope& envelope) {
 class SlotResizeScenario : public Scenario {
  public:
   explicit SlotResizeScenario(uint64_t seed,
-                              const WorkloadOptions& options = {.has_analysis_queries = true})
-      : Scenario(MakeConfig(), seed), workload_(client(), options) {
+                              const WorkloadOptions& options = {.has_analysis_queries = true},
+                              Duration replacement_timeout = 5s)
+      : Scenario(MakeConfig(replacement_timeout), seed), workload_(client(), options) {
     workload_.Start();
     WaitUntilTruncated(client().floor());
   }
@@ -70,6 +71,8 @@ class SlotResizeScenario : public Scenario {
     WaitUntil("the split has begun", [&] { return HasSlot(Slot(0, 7)); });
   }
 
+  bool IsResizing() { return !cluster().GetPlacement().next_slots().empty(); }
+
   Machine& GetPrimaryMachine(Slot slot) {
     return GetMachine(FindSlotReplicas(cluster().GetPlacement(), slot).home_nodes(0));
   }
@@ -80,10 +83,10 @@ class SlotResizeScenario : public Scenario {
   }
 
  private:
-  static ClusterConfig MakeConfig() {
+  static ClusterConfig MakeConfig(Duration replacement_timeout) {
     ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, kForestNodes.size(), 3));
     config.options.cuts_per_merge_member = 1;
-    config.options.replacement_timeout = 5s;
+    config.options.replacement_timeout = replacement_timeout;
     config.options.links_per_export_page = 2;
     config.options.log.bulk_quiet_time = config.options.log.bulk_backoff = 0ms;
     return config;
@@ -177,18 +180,155 @@ TEST(SlotResizeTest, BothEndsLosePowerInEachSourceDownload) {
   EXPECT_GE(step_count, 14);
 }
 
-TEST(SlotResizeTest, ADeadNodeCancelsTheSplitUntilItReturns) {
+TEST(SlotResizeTest, ADeadNodeGetsSubstitutesAndTheLoadedSlotsStay) {
+  SlotResizeScenario scenario(1);
+  scenario.AddShards(4);
+  scenario.WaitUntil("the third wave has begun", [&] { return scenario.HasSlot(Slot(4, 7)); });
+  // It has active slots, loaded next slots, and next slots that have not started.
+  Machine& machine = scenario.GetPrimaryMachine(Slot(0, 7));
+  machine.CutPower();
+  scenario.WaitUntil("the split has ended", [&] { return !scenario.IsResizing(); });
+  EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 7);
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  machine.Start();
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, ADeadNodeWithoutASubstituteCancelsTheSplitUntilItReturns) {
   SlotResizeScenario scenario(1);
   scenario.AddShards(4);
   scenario.WaitUntil("the split has begun", [&] { return scenario.HasSlot(Slot(0, 7)); });
   const NodeId node = FindSlotReplicas(scenario.cluster().GetPlacement(), Slot(0, 7)).nodes(0);
+  const auto set_memory_utilization = [&](double utilization) {
+    for (NodeId each = 0; each < scenario.cluster().GetPlacement().next_node_id(); ++each) {
+      scenario.GetMachine(each).SetMemoryUtilization(utilization);
+    }
+  };
+  set_memory_utilization(0.89);  // No node is full, or has the headroom of a substitute.
   scenario.GetMachine(node).CutPower();
   scenario.WaitUntil("the split is cancelled", [&] { return !scenario.HasSlot(Slot(0, 7)); });
+  EXPECT_THAT(scenario.cluster().GetPlacement().resize_backoff().cause(),
+              testing::HasSubstr("no node can replace a failed replica"));
+  set_memory_utilization(0.1);
   scenario.WaitUntilTruncated(scenario.client().floor());
   EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 3);
   scenario.GetMachine(node).Start();
   scenario.ExpectSlotCount(7);
   scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, AWaitBelowTheReplacementTimeoutDoesNotCancelTheSplit) {
+  SlotResizeScenario scenario(1, {}, /*replacement_timeout=*/60s);
+  scenario.StartBlockedSplit();
+  EXPECT_FALSE(scenario.world().RunUntil([&] { return !scenario.IsResizing(); }, 15s));
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, TheDelayAfterEachCancellationDoublesAlsoUnderNewLeaders) {
+  SlotResizeScenario scenario(1, {.max_write_delay = 1s});
+  scenario.StartBlockedSplit();
+  // The active slots can move between two attempts.
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    return envelope.message.checkpoint().has_chunk() && scenario.IsResizing() ? Verdict::kDrop
+                                                                              : Verdict::kDeliver;
+  });
+  for (Duration min_delay = 1250ms; min_delay <= 10s; min_delay *= 2) {
+    scenario.WaitUntil("the split is cancelled", [&] { return !scenario.IsResizing(); });
+    const Duration cancellation_time = scenario.world().GetTime();
+    Machine& leader = scenario.GetMachine(scenario.monitor().status().leader);
+    leader.Crash();
+    leader.Start();
+    scenario.WaitUntil("the split starts again", [&] {
+      if (min_delay == 10s && scenario.world().GetTime() - cancellation_time > 5s &&
+          !scenario.IsResizing()) {
+        EXPECT_THAT(scenario.monitor().status().problems,
+                    testing::Contains(testing::HasSubstr("cancelled because slot")));
+      }
+      return scenario.IsResizing() || testing::Test::HasFailure();
+    });
+    EXPECT_GE((scenario.world().GetTime() - cancellation_time) / 1ms, min_delay / 1ms);
+  }
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+// The log members have no other role, and each wave takes longer than the log has space for.
+TEST(SlotResizeTest, ASplitIsCancelledBeforeTheLogRefusesWrites) {
+  SlotResizeScenario scenario(1, {}, /*replacement_timeout=*/60s);
+  for (NodeId node = 0; node < 3; ++node) {
+    Disk& disk = scenario.GetMachine(node).disk();
+    disk.options().capacity_bytes =
+        disk.GetUsedBytes() + scenario.cluster().config().options.log.min_free_disk_bytes + 150'000;
+  }
+  scenario.StartBlockedSplit();
+  size_t refusal_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    refusal_count += envelope.message.error().code() == wire::DISK_FULL;
+    return envelope.message.checkpoint().has_chunk() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.WaitUntil("the split is cancelled", [&] { return !scenario.IsResizing(); });
+  EXPECT_EQ(scenario.cluster().GetPlacement().resize_backoff().cause(),
+            "the log's disk is nearly full");
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  EXPECT_EQ(refusal_count, 0);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, TheRetiredSlotsStayUntilEachForestNodeHasTheNewMap) {
+  SlotResizeScenario scenario(1);
+  scenario.AddShards(1);
+  const auto get_placement = [&] { return scenario.cluster().GetPlacement(); };
+  scenario.WaitUntil("the last wave has begun", [&] { return scenario.HasSlot(Slot(3, 4)); });
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.destination.node == kForestNodes[1] &&
+                   envelope.message.cluster().has_report_reply()
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  scenario.world().RunFor(3s);
+  EXPECT_EQ(get_placement().slots_size(), 4);
+  EXPECT_EQ(get_placement().retired_slots_size(), 3);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.ExpectSlotCount(4);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, ASplitThatLacksMemoryRarelyMakesTheNodesReleaseFreePages) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)), /*seed=*/1,
+                    {.link_count = 3000});
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  scenario.AddNode(NodeRoles{.shard = true});
+  // This suffices for a move, but not for the headroom of a split.
+  for (NodeId node = 2; node < 6; ++node) scenario.GetMachine(node).SetMemoryUtilization(0.89);
+  scenario.world().RunFor(40s);
+  ASSERT_EQ(scenario.cluster().GetPlacement().slots_size(), 3);
+  std::set<int64_t> request_periods;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.message.cluster().report_reply().needs_free_memory()) {
+      request_periods.insert(scenario.world().GetTime() / 5s);
+    }
+    return Verdict::kDeliver;
+  });
+  scenario.world().RunFor(100s);
+  EXPECT_THAT(request_periods.size(), testing::AllOf(testing::Ge(1), testing::Le(4)));
+}
+
+TEST(SlotResizeTest, ANewNodeIsIdleUntilItGetsANextSlot) {
+  SlotResizeScenario scenario(1, {}, /*replacement_timeout=*/60s);
+  scenario.StartBlockedSplit();
+  scenario.world().RunFor(2s);
+  const wire::Placement placement = scenario.cluster().GetPlacement();
+  std::set<std::string> states;
+  for (const NodeId node : FindNodes(placement, &NodeRoles::shard)) {
+    states.insert(scenario.monitor().GetServiceState(node, "shard"));
+  }
+  EXPECT_THAT(states, testing::ElementsAre("idle", "recovering", "serving"));
 }
 
 TEST(SlotResizeTest, TheStatusNamesTheSplit) {

@@ -93,6 +93,26 @@ std::string FindWaitReason(const ReportTable& reports, const wire::ReplicaSet& r
   return "";
 }
 
+// The state of a reachable service without the forest or an active slot.
+std::string_view DescribeUnassignedService(const std::set<Address>& home_services, Address address,
+                                           const ReportTable::ServiceState& state) {
+  if (home_services.contains(address) || state.restarts.is_in_crash_loop()) return "replaced";
+  // It may have the slots of the next count.
+  const auto& replicas = state.report.replicas();
+  return std::ranges::all_of(replicas, &wire::ReplicaReport::is_serving) ? "idle" : "recovering";
+}
+
+// The services that are a home of the forest or of an active slot.
+std::set<Address> ListHomeServices(const wire::Placement& placement) {
+  std::set<Address> services;
+  for (const NodeId node : placement.forest().home_nodes())
+    services.insert({node, ServiceKind::kForest});
+  for (const wire::ReplicaSet& replicas : placement.slots()) {
+    for (const NodeId node : replicas.home_nodes()) services.insert({node, ServiceKind::kShard});
+  }
+  return services;
+}
+
 auto& AddService(wire::StatusReply& status, Address address, std::string_view state) {
   wire::StatusReply::Service& service = *status.add_services();
   service.set_node(address.node);
@@ -181,6 +201,10 @@ HealthSummary SummarizeHealth(const ControlContext& context, const ReportTable& 
   if (IsChangingSlotCount(reports.placement())) {
     health.is_healthy = false;
     health.problems.push_back(DescribeSlotCountChange(reports.placement()));
+  } else if (const std::string& cause = reports.placement().resize_backoff().cause();
+             !cause.empty()) {
+    health.problems.push_back(fmt::format(
+        "a change of the slot count was cancelled because {}; it is retried after a delay", cause));
   } else if (const auto problem = DescribeMissingSplit(reports.placement())) {
     health.problems.push_back(*problem);
   }
@@ -222,6 +246,7 @@ wire::StatusReply MakeStatusReply(const ControlContext& context, const ReportTab
     }
   }
 
+  const std::set<Address> home_services = ListHomeServices(placement);
   const auto& services = reports.services();
   for (const auto& [address, state] :
        std::ranges::subrange(services.lower_bound({request.node()}), services.end())) {
@@ -231,12 +256,12 @@ wire::StatusReply MakeStatusReply(const ControlContext& context, const ReportTab
     const bool is_assigned = entry != health.is_serving.end();
     if (is_forest && !is_assigned && !GetRoles(*FindNode(placement, address.node)).forest) continue;
     // The first report of a boot has no replicas, and may be newer than `health`.
-    const std::string_view name = !reports.IsReachable(state) ? "unreachable"
-                                  : !is_assigned              ? "replaced"
-                                  : state.has_stalled_replica ? "stalled"
-                                  : entry->second && !state.report.replicas().empty()
-                                      ? "serving"
-                                      : "recovering";
+    const std::string_view name =
+        !reports.IsReachable(state) ? "unreachable"
+        : !is_assigned              ? DescribeUnassignedService(home_services, address, state)
+        : state.has_stalled_replica ? "stalled"
+        : entry->second && !state.report.replicas().empty() ? "serving"
+                                                            : "recovering";
     if (is_assigned && name != "serving") status.set_is_healthy(false);
     auto& metrics = AddService(status, address, name);
     if (is_forest || !request.omits_shard_metrics()) metrics = state.report.metrics();

@@ -1,5 +1,7 @@
 #include "cluster/control/reconciler.h"
 
+#include <bit>
+
 #include "cluster/control/join_protocol.h"
 #include "cluster/control/replica_condition.h"
 #include "cluster/member/reports.h"
@@ -15,6 +17,7 @@ namespace {
 constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
 constexpr Duration kMemoryCheckInterval = std::chrono::seconds(5);
 constexpr uint64_t kMemoryChecksPerWarning = 12;
+constexpr uint64_t kMaxMemoryChecksPerResizeRequest = 64;
 constexpr Duration kRemovalConfirmationTimeout = std::chrono::seconds(2);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
@@ -55,10 +58,10 @@ void LogChanges(ControlContext& context, const wire::Placement& current,
   }
   if (current.next_slots_size() != next.next_slots_size()) {
     if (next.next_slots().empty()) {
-      context.LogWarning(
-          "the change to {} slots is cancelled, because a node has failed, lacks memory or has "
-          "changed its role",
-          current.next_slots_size());
+      const std::string& cause = next.resize_backoff().cause();
+      context.LogWarning("the change to {} slots is cancelled, because {}",
+                         current.next_slots_size(),
+                         cause.empty() ? "the shard nodes have changed" : cause);
     } else {
       context.LogInfo("loading {} slots to replace {}", next.next_slots_size(), next.slots_size());
     }
@@ -124,12 +127,11 @@ void Reconciler::Reconcile() {
   const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition_);
   ClusterHealth health = GetHealth(placement);
   health.get_condition = std::cref(get_cached_condition);
+  ExpireResizeBackoff(next);
   PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
-  if (unchanged_interval_count_ == kIntervalsBetweenMoves && CheckMemoryBlock(placement, health) &&
-      IsResizeOutOfMemory(next, get_cached_condition)) {
-    next.clear_next_slots();
+  if (unchanged_interval_count_ == kIntervalsBetweenMoves && CheckMemoryBlock(placement, health)) {
+    CancelResizeWithoutMemory(next, get_cached_condition);
   }
-  RecordCancelledResize(placement, next);
   reports_.generations().UpdateMap(
       next, [this](NodeId node) { return reports_.IsNodeReachable({node, ServiceKind::kGateway}); },
       context_.now);
@@ -150,33 +152,52 @@ void Reconciler::Reconcile() {
   }
 }
 
-void Reconciler::RecordCancelledResize(const wire::Placement& placement,
-                                       const wire::Placement& next) {
-  const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
-  if (std::exchange(last_shard_count_, shard_count) != shard_count ||
-      !next.retired_slots().empty()) {
-    cancelled_revisions_.clear();
-  } else if (next.next_slots().empty() && IsResizeOutOfMemory(placement, get_condition_)) {
-    cancelled_revisions_.insert(placement.revision());
+void Reconciler::ExpireResizeBackoff(wire::Placement& placement) {
+  const wire::ResizeBackoff& backoff = placement.resize_backoff();
+  if (backoff.cause().empty()) return backoff_start_time_.reset();
+  if (!backoff_start_time_) backoff_start_time_ = context_.now;
+  if (context_.now - *backoff_start_time_ >=
+      GetResizeDelay(backoff, context_.options.replacement_timeout)) {
+    placement.mutable_resize_backoff()->clear_cause();
   }
+}
+
+void Reconciler::RequestFreeMemory(const wire::Placement& placement) {
+  memory_request_end_ = context_.now + kIntervalsBetweenMoves * GetReportInterval(placement);
 }
 
 bool Reconciler::CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health) {
   const TimePoint now = context_.now;
   if (now < next_memory_check_time_) return false;
   next_memory_check_time_ = now + kMemoryCheckInterval;
-  if (!IsBlockedByMemory(placement, health)) {
+  ClusterHealth health_without_start = health;
+  health_without_start.can_start_resize = false;
+  if (!IsBlockedByMemory(placement, health_without_start)) {
     memory_block_count_ = 0;
+    CheckResizeMemory(placement, health);
     return false;
   }
-  memory_request_end_ = now + kIntervalsBetweenMoves * GetReportInterval(placement);
+  RequestFreeMemory(placement);
   // The first request for free pages may end the block.
   if (memory_block_count_ % kMemoryChecksPerWarning == 1) {
     context_.LogWarning(
-        "a replica is not rebuilt or moved, or the slots are not split or merged, because "
-        "no suitable node has the free memory for it; add a node or memory");
+        "a replica is not rebuilt or moved, because no suitable node has the free memory for it; "
+        "add a node or memory");
   }
   return ++memory_block_count_ > 1;
+}
+
+void Reconciler::CheckResizeMemory(const wire::Placement& placement, const ClusterHealth& health) {
+  resize_block_count_ = IsBlockedByMemory(placement, health) ? resize_block_count_ + 1 : 0;
+  const uint64_t check_interval =
+      std::min(std::bit_floor(resize_block_count_), kMaxMemoryChecksPerResizeRequest);
+  if (resize_block_count_ == 0 || resize_block_count_ % check_interval != 0) return;
+  RequestFreeMemory(placement);
+  if (resize_block_count_ > 1) {
+    context_.LogWarning(
+        "the slots are not split or merged, because the nodes lack the free memory for it; add a "
+        "node or memory");
+  }
 }
 
 void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index) {
@@ -202,8 +223,7 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, get_condition_, context_.options,
-          static_cast<int>(cancelled_revisions_.size())};
+  return {get_health, get_condition_, context_.options, IsLogNearlyFull(context_, reports_)};
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {

@@ -44,8 +44,12 @@ class Reconciler {
   std::string DescribeBlockedChange(const wire::Placement& placement) const;
 
  private:
-  // `next` is the plan that follows `placement`.
-  void RecordCancelledResize(const wire::Placement& placement, const wire::Placement& next);
+  // Removes the cause from the backoff of `placement` once its delay has passed.
+  void ExpireResizeBackoff(wire::Placement& placement);
+  // Makes the nodes release their free pages.
+  void RequestFreeMemory(const wire::Placement& placement);
+  // A resize that cannot start may be blocked for good, so its requests for free pages back off.
+  void CheckResizeMemory(const wire::Placement& placement, const ClusterHealth& health);
   // True if it has found a block that the release of the nodes' free pages has not ended.
   bool CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health);
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
@@ -72,11 +76,9 @@ class Reconciler {
   TimePoint memory_request_end_ = TimePoint::min();
   TimePoint admin_memory_end_ = TimePoint::min();  // Of the last release for an AdminRequest.
   uint64_t memory_block_count_ = 0;                // Consecutive checks that have found a block.
-  // The maps whose next slots were cancelled for memory, since the number of shard nodes or of
-  // slots last changed. A plan is repeated until it is committed, so a counter would count one
-  // twice.
-  std::set<uint64_t> cancelled_revisions_;
-  size_t last_shard_count_ = 0;
+  uint64_t resize_block_count_ = 0;  // Consecutive checks in which only a resize was blocked.
+  // When this leader first saw the current backoff. Nodes have no common clock.
+  std::optional<TimePoint> backoff_start_time_;
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -1,9 +1,12 @@
 #include "cluster/control/replica_condition.h"
 
 #include "cluster/member/progress_monitor.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {
+
+constexpr uint64_t kLogBytesPerHeadroomByte = 4;
 
 bool HasTimedOut(const ControlContext& context, const ReportTable& reports, Address address) {
   return reports.HasTimedOut(reports.services().at(address), context.options.replacement_timeout);
@@ -47,7 +50,26 @@ bool AreAllReplicasUnreachable(const ReportTable& reports, ServiceKind service, 
   });
 }
 
+// A loading replica prevents truncation. The log's headroom takes the writes from the cancellation
+// of such a load to the next truncation, and is proportional to what the writes have added so far.
+uint64_t GetSpareDiskBytes(const ControlContext& context, const ReportTable& reports, NodeId node,
+                           uint64_t free_bytes) {
+  const uint64_t spare_bytes = std::min(free_bytes, reports.GetUnreservedDiskBytes(node));
+  const uint64_t headroom_bytes =
+      IsLogMember(context.members, node) ? context.status.disk_bytes / kLogBytesPerHeadroomByte : 0;
+  return spare_bytes - std::min(spare_bytes, headroom_bytes);
+}
+
 }  // namespace
+
+bool IsLogNearlyFull(const ControlContext& context, const ReportTable& reports) {
+  const auto lacks_space = [&](NodeId node) {
+    return GetSpareDiskBytes(context, reports, node, /*free_bytes=*/UINT64_MAX) == 0;
+  };
+  return lacks_space(context.node) ||
+         2 * std::ranges::count_if(context.members.voters(), lacks_space) >=
+             context.members.voters_size();
+}
 
 ReplicaCondition GetReplicaCondition(const ControlContext& context, const ReportTable& reports,
                                      Address address, Slot slot) {
@@ -82,8 +104,13 @@ ReplicaCondition GetReplicaCondition(const ControlContext& context, const Report
           .is_slow = context.is_slow(address.node),
           .proven_capacity = reports.GetProvenCapacity(address),
           .checkpoint_bytes = report != nullptr ? report->checkpoint_bytes() : 0,
-          .free_disk_bytes = state.report.free_disk_bytes(),
-          .is_in_crash_loop = is_in_crash_loop};
+          .free_disk_bytes =
+              GetSpareDiskBytes(context, reports, address.node, state.report.free_disk_bytes()),
+          .is_in_crash_loop = is_in_crash_loop,
+          .has_stall_timed_out = report != nullptr && reports.IsReachable(state) &&
+                                 GetStallDuration(*report) > context.options.replacement_timeout,
+          .has_outdated_map = state.report.placement_revision() < reports.claim_revision(),
+          .is_serving = reports.IsServing(address, slot)};
 }
 
 }  // namespace spantree

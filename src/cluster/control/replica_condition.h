@@ -10,4 +10,7 @@ namespace spantree {
 ReplicaCondition GetReplicaCondition(const ControlContext& context, const ReportTable& reports,
                                      Address address, Slot slot);
 
+// True if the log could not grow by another quarter before writes get DISK_FULL.
+bool IsLogNearlyFull(const ControlContext& context, const ReportTable& reports);
+
 }  // namespace spantree

@@ -50,6 +50,7 @@ void ReportTable::StartTerm(uint64_t term) {
   node_report_times_.clear();
   superseded_times_.clear();
   failed_gateways_.clear();
+  unreserved_disk_bytes_.clear();
 }
 
 void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& placement) {
@@ -100,6 +101,9 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
     if (service == ServiceKind::kGateway) {
       failed_gateways_.erase(report.node());
       if (report.has_storage_failure()) failed_gateways_.insert(report.node());
+      if (report.free_disk_bytes() > 0) {
+        unreserved_disk_bytes_[report.node()] = report.free_disk_bytes();
+      }
     }
     const auto entry = services_.find({report.node(), service});
     if (entry == services_.end()) continue;
@@ -202,6 +206,11 @@ uint64_t ReportTable::GetFreeMemoryBytes(Address address) const {
   }
   return report.free_memory_bytes() -
          std::min(report.free_memory_bytes(), required_bytes - report.required_memory_bytes());
+}
+
+uint64_t ReportTable::GetUnreservedDiskBytes(NodeId node) const {
+  const auto entry = unreserved_disk_bytes_.find(node);
+  return entry == unreserved_disk_bytes_.end() ? UINT64_MAX : entry->second;
 }
 
 uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica) const {

@@ -76,6 +76,9 @@ class ReportTable {
   bool IsHealthy(const ServiceState& state) const;
   // As reported, or less if the node's other service has reported more required memory.
   uint64_t GetFreeMemoryBytes(Address address) const;
+  // The free space beyond the log's minimum and the next checkpoints, as the gateway of `node` has
+  // last reported it, or UINT64_MAX.
+  uint64_t GetUnreservedDiskBytes(NodeId node) const;
   // The estimate in `replica`, reduced if the estimates of all replicas that the node of `address`
   // holds exceed what it may use.
   uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica) const;
@@ -111,6 +114,7 @@ class ReportTable {
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
   std::map<NodeId, TimePoint> superseded_times_;   // Of the last report that named each node.
   std::set<NodeId> failed_gateways_;               // Their last report has a storage failure.
+  std::map<NodeId, uint64_t> unreserved_disk_bytes_;
 };
 
 }  // namespace spantree

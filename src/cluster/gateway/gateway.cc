@@ -107,9 +107,13 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "snapshot_bytes", published_view_.GetSnapshotBytes());
   AddMetric(metrics, "has_storage_failure", report.has_storage_failure() ? 1 : 0);
   AddMetric(metrics, "relayed_peers", failure_monitor().CountRelayedPeers());
-  AddMetric(metrics, "free_disk_bytes", runtime().GetFileSystem().GetFreeBytes());
-  AddMetric(metrics, "reserved_disk_bytes",
-            options().log.min_free_disk_bytes + status_.GetCheckpointReserve());
+  const uint64_t free_bytes = runtime().GetFileSystem().GetFreeBytes();
+  const uint64_t reserved_bytes =
+      options().log.min_free_disk_bytes + status_.GetCheckpointReserve();
+  // At least 1, since 0 is the value of release 0.2.0, whose gateways do not report it.
+  report.set_free_disk_bytes(std::max(free_bytes, reserved_bytes + 1) - reserved_bytes);
+  AddMetric(metrics, "free_disk_bytes", free_bytes);
+  AddMetric(metrics, "reserved_disk_bytes", reserved_bytes);
   AddResourceMetrics(metrics, runtime().GetResourceUsage());
 }
 

@@ -163,6 +163,14 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
     replica_count += replicas.home_nodes_size();
     for (const NodeId node : replicas.nodes()) held_bytes[node] += slot_bytes;
   }
+  // Nodes drop the replicas of the second slot count, also if its change is cancelled.
+  std::vector<uint64_t> released_bytes(next.next_node_id());
+  VisitAssignedSlots(next, [&](const wire::ReplicaSet& replicas, Slot slot) {
+    if (IsActiveSlot(next, slot)) return;
+    for (const NodeId node : replicas.nodes()) {
+      released_bytes[node] += get_condition({node, ServiceKind::kShard}, slot).memory_bytes;
+    }
+  });
   const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
   const size_t max_slot_count = (replica_count + shard_count - 1) / shard_count;
   const uint64_t shard_bytes = max_slot_count * slot_bytes;
@@ -174,8 +182,9 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
     const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
     const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, Slot());
     const auto available_bytes = static_cast<uint64_t>(
-        condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
-                             : health.options.max_memory_utilization * node.memory_bytes());
+        condition.is_healthy
+            ? held_bytes[node.id()] + released_bytes[node.id()] + condition.free_memory_bytes
+            : health.options.max_memory_utilization * node.memory_bytes());
     if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
     const ProvenCapacity& capacity = condition.proven_capacity;
     if (capacity.CanHoldReplicas(roles.forest, roles.shard * max_slot_count)) continue;
@@ -229,15 +238,17 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
 
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
   PlanRoles(placement, health);
-  CancelObstructedResize(placement, health.get_condition);
-  if (starts_moves) {
+  const bool is_resize_cancelled =
+      CancelObstructedResize(placement, health.get_condition, health.is_log_nearly_full);
+  // The reports do not show yet what the cancellation frees.
+  if (starts_moves && !is_resize_cancelled) {
     const int max_loading_count = std::max(
         kMinConcurrentMoves,
         std::max(placement.slots_size(), placement.next_slots_size()) / kSlotsPerConcurrentMove);
     RebalanceForest(placement, health.get_condition);
     // The next slots are placed in balance, so the active ones move only to free memory for them.
     if (!AdvanceResize(placement, health.get_condition, max_loading_count,
-                       health.cancelled_resize_count)) {
+                       health.can_start_resize && !health.is_log_nearly_full)) {
       RebalanceSlots(placement, health.get_condition, max_loading_count);
       UnblockRoleExchange(placement, health.get_condition);
     }
@@ -246,6 +257,7 @@ void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool s
   ReassignFaultyJobs(placement, health.options, health.get_condition);
   PlanReplicaSets(placement, health.get_condition,
                   static_cast<int>(CountRequiredForests(placement, health.options)));
+  CancelResizeWithoutSubstitute(placement, health.get_condition);
 }
 
 }  // namespace spantree

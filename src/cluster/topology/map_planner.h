@@ -12,8 +12,8 @@ struct ClusterHealth {
   HealthSource get_health;
   ConditionSource get_condition;
   ClusterOptions options{.max_memory_utilization = 1};
-  // Changes of the slot count that were cancelled for memory, with the current shard nodes.
-  int cancelled_resize_count = 0;
+  bool is_log_nearly_full = false;
+  bool can_start_resize = true;
 };
 
 // Completes the first map of a cluster, of which `nodes` and `settings` are set. Throws InputError

@@ -61,7 +61,7 @@ bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& hea
   PlanNextMap(next, health, /*starts_moves=*/true);
   return IsSettled(placement.forest(), ServiceKind::kForest, Slot(), health.get_condition) &&
          HasAllHomeNodes(placement) && !IsChangingSlotCount(placement) &&
-         placement.log_members().target().empty() &&
+         placement.resize_backoff().cause().empty() && placement.log_members().target().empty() &&
          GetLogMembers(placement) == FindNodes(placement, &NodeRoles::log) &&
          next.SerializeAsString() == placement.SerializeAsString();
 }

@@ -79,6 +79,15 @@ std::vector<uint64_t> SumUnloadedBytesByNode(const wire::Placement& placement,
   return unloaded_bytes;
 }
 
+// The replicas of a next slot report no size before they have started.
+uint64_t EstimateNextReplicaBytes(const wire::Placement& placement, Slot slot,
+                                  const ConditionSource& get_condition) {
+  const Slot source = ListOverlappingSlots(slot, placement.slots_size()).front();
+  return GetReplicaBytes(FindSlotReplicas(placement, source), ServiceKind::kShard, source,
+                         get_condition) *
+         source.count() / slot.count();
+}
+
 }  // namespace
 
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node) {
@@ -259,15 +268,17 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
                      int required_forest_count) {
   std::vector<size_t> replica_counts(placement.next_node_id());
   for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
-  for (const wire::ReplicaSet& replicas : placement.slots()) {
+  VisitAssignedSlots(placement, [&](const wire::ReplicaSet& replicas, Slot) {
     for (const NodeId node : replicas.nodes()) ++replica_counts[node];
-  }
+  });
   const std::vector<NodeId> forest_substitutes = FindForestSubstitutes(placement);
   const std::vector<NodeId> slot_substitutes = FindSlotSubstitutes(placement);
   std::vector<uint64_t> reserved_bytes = SumUnloadedBytesByNode(placement, get_condition);
 
   const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
-    const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
+    const uint64_t required_bytes = service == ServiceKind::kShard && !IsActiveSlot(placement, slot)
+                                        ? EstimateNextReplicaBytes(placement, slot, get_condition)
+                                        : GetReplicaBytes(current, service, slot, get_condition);
     const auto get_node_condition = [&](NodeId node) {
       const wire::NodeInfo& info = *FindNode(placement, node);
       const bool has_shard_role = GetRoles(info).shard;
@@ -284,6 +295,8 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
       const uint64_t free_bytes = is_forest ? GetFreeBytesForForest(placement, node, condition)
                                             : condition.free_memory_bytes;
       const auto has_proven_capacity = [&] {
+        // A capacity counts slots of one size.
+        if (IsChangingSlotCount(placement)) return false;
         const bool has_forest = is_forest || FindReplica(placement.forest(), node);
         const size_t replica_count = replica_counts[node] + !FindReplica(current, node);
         return condition.proven_capacity.CanHoldReplicas(has_forest, replica_count - has_forest);
@@ -321,8 +334,11 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     current = std::move(planned);
   };
   plan_set(*placement.mutable_forest(), ServiceKind::kForest, Slot());
-  for (int index = 0; index < placement.slots_size(); ++index) {
-    plan_set(*placement.mutable_slots(index), ServiceKind::kShard, GetSlot(placement, index));
+  for (auto* sets : {placement.mutable_slots(), placement.mutable_next_slots()}) {
+    for (int index = 0; index < sets->size(); ++index) {
+      if (sets != &placement.slots() && sets->Get(index).nodes().empty()) continue;
+      plan_set(*sets->Mutable(index), ServiceKind::kShard, Slot(index, sets->size()));
+    }
   }
 }
 

@@ -77,8 +77,12 @@ struct ReplicaCondition {
   bool is_slow = false;       // Of the node; see FailureMonitor.
   ProvenCapacity proven_capacity;  // For the node's memory limit.
   uint64_t checkpoint_bytes = 0;   // Of the replica.
-  uint64_t free_disk_bytes = 0;    // Above the minimum that the log keeps free.
+  uint64_t free_disk_bytes = 0;    // Beyond what the log and the next checkpoints need.
   bool is_in_crash_loop = false;   // Unlike is_failed, also if all other replicas are in one.
+  // Stalled for the replacement timeout. Unlike is_failed, also if no other replica works.
+  bool has_stall_timed_out = false;
+  bool has_outdated_map = false;  // The service has not reported the current map yet.
+  bool is_serving = false;  // Unlike has_replica, it does not need a claim for the current map.
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
@@ -103,10 +107,10 @@ uint64_t GetHeadroomBytes(const wire::NodeInfo& node);
 bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);
 
-// Applies PlanReplicaSet to the forest and to each slot. Shard nodes substitute for any replica,
-// and forest nodes for those of slots. A failed slot replica without a substitute stays assigned,
-// so that the log continues its checkpoint, unless the log depends on the other replicas' disks
-// too.
+// Applies PlanReplicaSet to the forest, and to each active or started next slot. Shard nodes
+// substitute for any replica, and forest nodes for those of slots. A failed slot replica without a
+// substitute stays assigned, so that the log continues its checkpoint, unless the log depends on
+// the other replicas' disks too.
 void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
                      int required_forest_count = INT_MAX);
 

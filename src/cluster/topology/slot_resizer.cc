@@ -1,9 +1,12 @@
 #include "cluster/topology/slot_resizer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "cluster/topology/rebalancer.h"
+#include "io/checkpoint_transfer.h"
 
 namespace spantree {
 namespace {
@@ -14,6 +17,11 @@ constexpr size_t kSlotsPerSurplusNode = 10;
 constexpr size_t kNodesPerSurplusSlot = 20;
 // For the puts during the resize, and for the memory that a node needs besides the links.
 constexpr double kMemoryMarginFactor = 1.25;
+// By default the delay after a cancellation grows from 15 s to 32 minutes.
+constexpr int kFirstDelaysPerReplacementTimeout = 4;
+constexpr uint32_t kMaxDelayDoublingCount = 7;
+// The replicas of this many next slots can download one active slot at a time.
+constexpr int kMaxLoadingCountPerSource = CheckpointServer::kMaxPinCount / kReplicaCount;
 
 std::vector<NodeId> ListHomeNodes(const ReplicaSets& slots) {
   std::set<NodeId> nodes;
@@ -84,11 +92,14 @@ double ComputeCapacity(const wire::Placement& placement, NodeId node, const Repl
 bool HasSpaceForSlots(const wire::Placement& placement, const ReplicaSets& slots,
                       const ReplicaSize& size, const ConditionSource& get_condition) {
   return std::ranges::all_of(CountPendingReplicas(slots), [&](const auto& entry) {
-    return entry.second <= ComputeCapacity(placement, entry.first, size, get_condition);
+    const auto [node, replica_count] = entry;
+    // A node that has died during the resize gets substitutes.
+    return !get_condition({node, ServiceKind::kShard}, Slot()).is_healthy ||
+           replica_count <= ComputeCapacity(placement, node, size, get_condition);
   });
 }
 
-// A lack of disk space needs no check, since it fails a download and so cancels the resize.
+// A lack of disk space needs no check, since it cancels the resize.
 bool HasMemoryForNextSlots(const wire::Placement& placement, const ConditionSource& get_condition) {
   const ReplicaSize size =
       EstimateReplicaSize(placement, placement.next_slots_size(), get_condition);
@@ -126,23 +137,47 @@ ReplicaSets PlaceSlotsByCapacity(wire::Placement placement, size_t slot_count,
   return {};
 }
 
-bool IsNextReplicaOnFullNode(const wire::Placement& placement,
-                             const ConditionSource& get_condition) {
-  return std::ranges::any_of(placement.next_slots(), [&](const wire::ReplicaSet& replicas) {
-    return std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
-      const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, Slot());
-      return condition.is_healthy && condition.free_memory_bytes == 0;
-    });
-  });
+struct Obstacle {
+  std::string cause;  // Completes "cancelled because".
+  bool lacks_memory = false;
+};
+
+void CancelResize(wire::Placement& placement, const Obstacle& obstacle) {
+  placement.clear_next_slots();
+  wire::ResizeBackoff& backoff = *placement.mutable_resize_backoff();
+  backoff.set_slot_count(placement.slots_size());
+  backoff.set_shard_count(FindNodes(placement, &NodeRoles::shard).size());
+  backoff.set_cancellation_count(backoff.cancellation_count() + 1);
+  backoff.set_memory_cancellation_count(backoff.memory_cancellation_count() +
+                                        obstacle.lacks_memory);
+  backoff.set_cause(obstacle.cause);
 }
 
-bool StartResize(wire::Placement& placement, const ConditionSource& get_condition,
-                 int cancelled_count) {
+// `condition` is that of the replica of `slot` on `node`.
+std::optional<Obstacle> FindObstacle(const wire::Placement& placement, NodeId node, Slot slot,
+                                     const ReplicaCondition& condition) {
+  if (!IsActiveSlot(placement, slot) && !condition.is_failed) {
+    if (condition.is_healthy && condition.free_memory_bytes == 0) {
+      return Obstacle{fmt::format("node {} lacks memory", node), /*lacks_memory=*/true};
+    }
+    if ((condition.is_healthy || condition.is_stalled) && condition.free_disk_bytes == 0) {
+      return Obstacle{fmt::format("node {} lacks disk space", node)};
+    }
+  }
+  // The load of both counts may be the cause, and would then crash a substitute too.
+  if (condition.is_in_crash_loop) return Obstacle{fmt::format("node {} restarts repeatedly", node)};
+  if (condition.has_stall_timed_out && !condition.is_failed) {
+    return Obstacle{fmt::format("slot {} makes no progress on node {}", slot, node)};
+  }
+  return std::nullopt;
+}
+
+bool StartResize(wire::Placement& placement, const ConditionSource& get_condition) {
   const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
   const size_t slot_count = ChooseSlotCount(placement.slots_size(), shards.size());
   // Missing replicas and the removal of a node are more urgent, and moves provide both sooner.
   if (placement.settings().slot_count() > 0 || std::cmp_equal(slot_count, placement.slots_size()) ||
-      !HasAllHomeNodes(placement) ||
+      !placement.resize_backoff().cause().empty() || !HasAllHomeNodes(placement) ||
       !std::ranges::includes(shards, ListHomeNodes(placement.slots())) ||
       !AreNodesHealthy(shards, get_condition) ||
       !IsSettled(placement.forest(), ServiceKind::kForest, Slot(), get_condition) ||
@@ -150,7 +185,8 @@ bool StartResize(wire::Placement& placement, const ConditionSource& get_conditio
     return false;
   }
   ReplicaSize size = EstimateReplicaSize(placement, slot_count, get_condition);
-  size.memory_bytes *= std::pow(kMemoryMarginFactor, 1 + cancelled_count);
+  size.memory_bytes *=
+      std::pow(kMemoryMarginFactor, 1 + placement.resize_backoff().memory_cancellation_count());
   ReplicaSets slots = PlaceSlotsByCapacity(placement, slot_count, size, get_condition);
   for (wire::ReplicaSet& replicas : slots) replicas.clear_nodes();
   // The zones can make the shares unequal.
@@ -163,7 +199,11 @@ bool StartResize(wire::Placement& placement, const ConditionSource& get_conditio
 
 bool IsWaveLoading(const ReplicaSets& slots, const ConditionSource& get_condition) {
   for (int index = 0; index < slots.size() && !slots[index].nodes().empty(); ++index) {
-    if (!IsSettled(slots[index], ServiceKind::kShard, Slot(index, slots.size()), get_condition)) {
+    // Unlike IsSettled, it accepts substitutes.
+    const auto is_loaded = [&](NodeId node) {
+      return get_condition({node, ServiceKind::kShard}, Slot(index, slots.size())).has_replica;
+    };
+    if (std::ranges::count_if(slots[index].nodes(), is_loaded) < slots[index].home_nodes_size()) {
       return true;
     }
   }
@@ -214,43 +254,90 @@ size_t ChooseSlotCount(size_t slot_count, size_t shard_count) {
   return shard_count > 0 && (needs_split || needs_merge) ? shard_count : slot_count;
 }
 
-void CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition) {
-  if (placement.next_slots().empty()) return;
+bool CancelObstructedResize(wire::Placement& placement, const ConditionSource& get_condition,
+                            bool is_log_nearly_full) {
   const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
-  bool is_obstructed = !std::ranges::includes(shards, ListHomeNodes(placement.next_slots())) ||
-                       ChooseSlotCount(placement.next_slots_size(), shards.size()) !=
-                           static_cast<size_t>(placement.next_slots_size());
+  if (std::cmp_not_equal(placement.resize_backoff().shard_count(), shards.size()) ||
+      std::cmp_not_equal(placement.resize_backoff().slot_count(), placement.slots_size())) {
+    placement.clear_resize_backoff();
+  }
+  if (placement.next_slots().empty()) return false;
+  // This is no failure, so it needs no backoff.
+  if (!std::ranges::includes(shards, ListHomeNodes(placement.next_slots())) ||
+      std::cmp_not_equal(ChooseSlotCount(placement.next_slots_size(), shards.size()),
+                         placement.next_slots_size())) {
+    placement.clear_next_slots();
+    return true;
+  }
+  std::optional<Obstacle> obstacle;
+  if (is_log_nearly_full) obstacle = {"the log's disk is nearly full"};
   VisitAssignedSlots(placement, [&](const wire::ReplicaSet& replicas, Slot slot) {
     for (const NodeId node : replicas.nodes()) {
-      const ReplicaCondition condition = get_condition({node, ServiceKind::kShard}, slot);
-      is_obstructed |= condition.is_failed || condition.is_stalled || condition.is_in_crash_loop;
+      if (obstacle) return;
+      obstacle =
+          FindObstacle(placement, node, slot, get_condition({node, ServiceKind::kShard}, slot));
     }
   });
-  if (is_obstructed || IsNextReplicaOnFullNode(placement, get_condition))
-    placement.clear_next_slots();
+  if (obstacle) CancelResize(placement, *obstacle);
+  return obstacle.has_value();
 }
 
-bool IsResizeOutOfMemory(const wire::Placement& placement, const ConditionSource& get_condition) {
-  if (placement.next_slots().empty()) return false;
-  return IsNextReplicaOnFullNode(placement, get_condition) ||
-         (!IsWaveLoading(placement.next_slots(), get_condition) &&
-          !HasMemoryForNextSlots(placement, get_condition));
+void CancelResizeWithoutSubstitute(wire::Placement& placement,
+                                   const ConditionSource& get_condition) {
+  if (placement.next_slots().empty()) return;
+  std::optional<Obstacle> obstacle;
+  VisitAssignedSlots(placement, [&](const wire::ReplicaSet& replicas, Slot slot) {
+    const auto is_working = [&](NodeId node) {
+      return !get_condition({node, ServiceKind::kShard}, slot).is_failed;
+    };
+    if (std::ranges::count_if(replicas.nodes(), is_working) < replicas.home_nodes_size()) {
+      obstacle = {fmt::format("no node can replace a failed replica of slot {}", slot)};
+    }
+  });
+  if (obstacle) CancelResize(placement, *obstacle);
+}
+
+void CancelResizeWithoutMemory(wire::Placement& placement, const ConditionSource& get_condition) {
+  if (!placement.next_slots().empty() && !IsWaveLoading(placement.next_slots(), get_condition) &&
+      !HasMemoryForNextSlots(placement, get_condition)) {
+    CancelResize(placement,
+                 {"the nodes lack the memory for the remaining slots", /*lacks_memory=*/true});
+  }
+}
+
+Duration GetResizeDelay(const wire::ResizeBackoff& backoff, Duration replacement_timeout) {
+  // A lack of memory raises the memory for the next start instead.
+  const uint32_t failure_count = backoff.cancellation_count() - backoff.memory_cancellation_count();
+  if (failure_count == 0) return {};
+  return replacement_timeout / kFirstDelaysPerReplacementTimeout *
+         (1 << std::min(failure_count - 1, kMaxDelayDoublingCount));
 }
 
 bool AdvanceResize(wire::Placement& placement, const ConditionSource& get_condition,
-                   int max_loading_count, int cancelled_count) {
+                   int max_loading_count, bool can_start) {
   if (!placement.retired_slots().empty()) {
-    placement.clear_retired_slots();
+    // A forest node coordinates epochs and runs slot queries with the slots of its own map.
+    const auto uses_retired_slots = [&](NodeId node) {
+      const ReplicaCondition condition = get_condition({node, ServiceKind::kForest}, Slot());
+      return condition.has_outdated_map && !condition.is_lost;
+    };
+    if (std::ranges::none_of(placement.forest().nodes(), uses_retired_slots)) {
+      placement.clear_retired_slots();
+    }
     return true;
   }
-  if (placement.next_slots().empty() && !StartResize(placement, get_condition, cancelled_count))
+  if (placement.next_slots().empty() && !(can_start && StartResize(placement, get_condition)))
     return false;
   ReplicaSets& next_slots = *placement.mutable_next_slots();
   if (IsWaveLoading(next_slots, get_condition)) return true;
   if (CountPendingReplicas(next_slots).empty()) {
     placement.mutable_retired_slots()->Swap(placement.mutable_slots());
     placement.mutable_slots()->Swap(&next_slots);
+    placement.clear_resize_backoff();
   } else if (HasMemoryForNextSlots(placement, get_condition)) {
+    if (next_slots.size() > kMaxLoadingCountPerSource * placement.slots_size()) {
+      max_loading_count = std::min(max_loading_count, kMaxLoadingCountPerSource);
+    }
     StartWave(next_slots, max_loading_count);
   }
   return true;

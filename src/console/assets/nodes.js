@@ -3,7 +3,7 @@ import { createBadge, createElement, createRow, formatCount, getElement } from "
 
 const MAX_ROW_COUNT = 9;
 const ROLES = ["log", "forest", "shard"];
-const HEALTHY_STATES = ["leader", "follower", "coordinator", "serving", "replaced"];
+const HEALTHY_STATES = ["leader", "follower", "coordinator", "serving", "replaced", "idle"];
 // In the order of the table.
 const CONDITIONS = [
   { name: "unreachable", tone: "bad" },
