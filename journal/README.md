@@ -276,6 +276,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-expression-index-stops-copy](bug-expression-index-stops-copy.md): An expression index stopped every copy
 - [bug-failback-reuses-stale-slot](bug-failback-reuses-stale-slot.md): After a failback the connector used the former primary's old slot
 - [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
+- [bug-fast-member-ends-slow-election](bug-fast-member-ends-slow-election.md): A member with a fast disk ended every election of a slower one
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
 - [bug-finalization-side-effects](bug-finalization-side-effects.md): A leftover file finalized an upgrade, and a finalization froze a node
 - [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life

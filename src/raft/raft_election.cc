@@ -166,8 +166,10 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
     // The election would wait for this vote. A silent member is left out, like a dead one.
     if (!CanStoreVote()) return;
     ApplyLeaderSilence();
-    const bool is_granted =
-        message.term() > term() && is_up_to_date && !HasLiveLeader() && !HasBusyLeader();
+    // A member with a faster disk would otherwise end every election that awaits this sync.
+    const bool is_storing_vote = voted_for_ && !leader_ && durable_hard_state_.term != term();
+    const bool is_granted = message.term() > term() && is_up_to_date && !HasLiveLeader() &&
+                            !HasBusyLeader() && !is_storing_vote;
     wire::RaftMessage& response = AddMessage(candidate);
     if (is_granted) response.set_term(message.term());
     *response.mutable_vote_response() =

@@ -193,6 +193,30 @@ TEST_F(TokenHandoverTest, MemberThatStopsDuringAnElectionWaitsForItsWinner) {
   RunTicksAndCopy(&wire::RaftMessage::has_token_deposit);
 }
 
+TEST_F(TokenHandoverTest, StoppingLeaderAwaitsTheVoteOfASlowSuccessor) {
+  const Term term = group.GetRaft(kA).term();
+  group.SetStopping(kA);
+  group.SetDiskHung(kB, true);
+  group.TransferLeadership(kA, kB);
+  group.RunTicks({kA, kB}, 50);
+  EXPECT_EQ(group.GetRaft(kA).term(), term + 1);
+  EXPECT_TRUE(group.GetRaft(kA).IsTokenHandOverPending());
+  group.SetDiskHung(kB, false);
+  group.RunTicks({kA, kB}, 15);
+  EXPECT_EQ(group.GetRaft(kA).FindTokenHolder(), kB);
+}
+
+TEST_F(TokenHandoverTest, LeaderWithANearlyFullDiskDoesNotOvertakeSlowFollowers) {
+  const Term term = group.GetRaft(kA).term();
+  for (const NodeId node : {kB, kC}) group.SetDiskHung(node, true);
+  group.GetRaft(kA).SetDiskNearlyFull(true);
+  group.RunTicks({kA, kB, kC}, 50);
+  for (const NodeId node : {kB, kC}) group.SetDiskHung(node, false);
+  group.Settle({kA, kB, kC});
+  EXPECT_TRUE(group.GetRaft(kC).IsLeader());
+  EXPECT_EQ(group.GetRaft(kC).term(), term + 1);
+}
+
 TEST_F(TokenHandoverTest, MemberWaitsForNoElectionWithoutAMajority) {
   group.SetStopping(kB);
   group.RunTicks({kB}, 20);
