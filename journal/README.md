@@ -452,6 +452,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
 - [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery
 - [bug-restore-exceeds-small-memory-limit](bug-restore-exceeds-small-memory-limit.md): A restore took a very small node beyond its memory limit
+- [bug-restore-holds-replaced-links](bug-restore-holds-replaced-links.md): A backup from after a reload did not fit into an equal cluster
 - [bug-restore-names-no-memory-remedy](bug-restore-names-no-memory-remedy.md): A restore that ran out of memory named no remedy
 - [bug-restore-needs-more-memory](bug-restore-needs-more-memory.md): The backup of a full cluster did not fit into an equal one
 - [bug-restore-returns-early](bug-restore-returns-early.md): A restore ended before the cluster was available

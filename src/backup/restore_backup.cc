@@ -40,8 +40,9 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   client.client().UseOnlySession(session);
   wire::BackupRequest request;
   wire::Restore& restore = *request.mutable_restore();
-  restore.set_backup_checksum(backup.manifest().files_checksum ^
-                              backup.manifest().GetVersion().value);
+  // A restore resumes at an index into its updates, so it needs the same selection of them.
+  const uint64_t checksum = backup.manifest().files_checksum ^ backup.manifest().GetVersion().value;
+  restore.set_backup_checksum(backup.omits_updates() ? ~checksum : checksum);
   restore.set_base_version(base_version.value);
   restore.set_update_count(backup.update_count());
   restore.set_session(session.value);
@@ -53,6 +54,16 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
     *restore.add_sources() = EncodeSource(source);
   }
   return client.Call(request).restore();
+}
+
+// Also resumes a restore that release 0.2.0 has begun, which omits no update.
+wire::Restore StartOrResumeRestore(BackupClient& client, BackupReader& backup, Version base_version,
+                                   uint64_t clock_offset) try {
+  return StartRestore(client, backup, base_version, clock_offset);
+} catch (const CallError& error) {
+  if (error.code() != wire::INVALID_ARGUMENT || !backup.omits_updates()) throw;
+  backup.IncludeReplacedUpdates();
+  return StartRestore(client, backup, base_version, clock_offset);
 }
 
 // `retention` is that of the updates that were acknowledged before `cause`.
@@ -140,8 +151,8 @@ boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& ba
   BackupClient client(options);
   CheckTargetProtocol(client, backup.manifest().protocol_version);
   const wire::Restore restore =
-      StartRestore(client, backup, base_version,
-                   ComputeClockOffset(backup.manifest(), base_version, unix_time_ms));
+      StartOrResumeRestore(client, backup, base_version,
+                           ComputeClockOffset(backup.manifest(), base_version, unix_time_ms));
   const SessionRenewer renewer(options, SessionId(restore.session()));
   if (requested_base_version && Version(restore.base_version()) < base_version) {
     throw std::runtime_error(

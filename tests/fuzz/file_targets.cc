@@ -151,6 +151,7 @@ bool CheckBackupUpdates(std::string_view input) {
                   EncodeManifest({{{"version", UINT32_MAX}}, 0, 1, CombineChecksums(checksums)}));
   const auto updates = TryParse<InvariantViolation>([] {
     BackupReader reader(GetBackupDirectory());
+    reader.IncludeReplacedUpdates();
     return reader.ReadUpdates(reader.update_count());
   });
   // No update is as short as the block that marks skipped versions.

@@ -5,6 +5,8 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+import pytest
+from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from fault_cluster import FaultCluster, wait_for_result
 from test_admission_limits import read_peak_mib
 
@@ -60,6 +62,30 @@ def test_resumed_restore_uses_a_bulk_run(make_cluster, tmp_path) -> None:
     assert result.returncode == 0, result.stderr
     assert target.fetch_json(0)["link_count"] == link_count
     assert wait_for_forest_metrics(target)["bulk_epochs_total"] > run_count
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE_BINARY.exists(), reason="release 0.2.0 is not built")
+def test_restore_that_the_previous_release_began_resumes(make_cluster, tmp_path) -> None:
+    """That release also restores the links that the backup's log deletes."""
+    source, target = (make_cluster(1, uses_proxy=False) for _ in range(2))
+    source.binary = target.binary = str(PREVIOUS_RELEASE_BINARY)
+    path, backup = tmp_path / "graph.csv", tmp_path / "backup"
+    rows = (f"{index},{2 * index},{2 * index + 1},1\n" for index in range(300_000))
+    path.write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    source.start_and_wait([0])
+    assert source.run_command("import", path).returncode == 0
+    assert source.send_updates(0, {"op": "delete", "link_id": 0})[0] == 200
+    assert source.run_command("backup", backup).returncode == 0
+    target.node_flags[0] = ["--memory-limit", "150MiB"]
+    target.start_and_wait([0])
+    assert "repeat the command" in target.run_command("restore", backup, "--timeout", 3).stderr
+    target.kill_nodes([0])
+
+    target.binary, target.node_flags[0] = str(BINARY), ["--memory-limit", "2GiB"]
+    target.start_and_wait([0])
+    result = target.run_command("restore", backup)
+    assert result.returncode == 0, result.stderr
+    assert target.fetch_json(0)["link_count"] == 299_999
 
 
 def test_restore_keeps_a_small_node_within_its_memory_limit(make_cluster, tmp_path) -> None:
