@@ -256,6 +256,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
+- [bug-drain-ignores-loading-replicas](bug-drain-ignores-loading-replicas.md): A drain directly after a restart was accepted, although it could not fit
 - [bug-drain-refused-during-resize](bug-drain-refused-during-resize.md): A drain was refused for memory that it would free
 - [bug-early-sighup-ends-node](bug-early-sighup-ends-node.md): A SIGHUP just after the start ended a node
 - [bug-election-loses-proven-capacities](bug-election-loses-proven-capacities.md): The removal of a full cluster's leader stalled

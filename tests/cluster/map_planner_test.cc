@@ -45,6 +45,9 @@ class ClusterModel {
     return "";
   }
 
+  // As after a restart of all nodes.
+  void UnloadReplicas() { loaded_nodes_.clear(); }
+
   void RunStep() {
     const int previous_slot_count = placement.slots_size();
     PlanNextMap(placement, GetHealth(), /*starts_moves=*/true);
@@ -141,14 +144,16 @@ class ClusterModel {
             },
             [this](Address address, Slot slot) -> ReplicaCondition {
               if (failed_nodes.contains(address.node)) return {.is_failed = true};
+              const bool is_loaded = loaded_nodes_[{address.service, slot}].contains(address.node);
               return {.is_healthy = true,
                       .free_memory_bytes = GetFreeBytes(address.node),
-                      .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
+                      .has_replica = is_loaded,
                       .memory_bytes =
                           address.service == ServiceKind::kShard ? slot_bytes : forest_bytes,
                       .proven_capacity = proven_capacity,
                       .checkpoint_bytes = slot_bytes / 3,
-                      .free_disk_bytes = free_disk_bytes};
+                      .free_disk_bytes = free_disk_bytes,
+                      .is_serving = is_loaded};
             }};
   }
 
@@ -256,7 +261,8 @@ TEST(MapPlannerTest, ADrainCanUseTheMemoryOfTheNextSlots) {
         .is_healthy = true,
         .free_memory_bytes = 1,
         .has_replica = true,
-        .memory_bytes = address.service == ServiceKind::kShard ? kGibibyte / 4 : 0};
+        .memory_bytes = address.service == ServiceKind::kShard ? kGibibyte / 4 : 0,
+        .is_serving = true};
   };
   const ClusterHealth health{[](NodeId) { return NodeHealth::kHealthy; }, get_condition};
   wire::AdminRequest request;
@@ -461,6 +467,15 @@ TEST(MapPlannerTest, RefusesADrainWithItsCause) {
   EXPECT_THAT(model.Administer(wire::AdminRequest::DRAIN, {0, 1}),
               HasSubstr("node 2 would need 5120 MiB of memory for its replicas, but has 4096 MiB"));
   EXPECT_EQ(model.Administer(wire::AdminRequest::DRAIN, {0}), "");
+}
+
+TEST(MapPlannerTest, DrainWaitsForTheSizesOfLoadingReplicas) {
+  ClusterModel model(1, 8);
+  model.UnloadReplicas();
+  EXPECT_THAT(model.Administer(wire::AdminRequest::DRAIN, {0, 1}), HasSubstr("are loading"));
+  model.slot_bytes = kGibibyte;
+  model.RunUntilSettled();
+  EXPECT_THAT(model.Administer(wire::AdminRequest::DRAIN, {0, 1}), HasSubstr("would need"));
 }
 
 }  // namespace

@@ -30,6 +30,31 @@ std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
   return std::nullopt;
 }
 
+// A replica that loads has reported only a part of its memory. So until one replica of a set has
+// loaded, the set counts as larger than any node. A set that no node is loading keeps its size,
+// since its repair may need the change.
+ClusterHealth AssumeLargeLoadingReplicas(const wire::Placement& placement, ClusterHealth health) {
+  constexpr uint64_t kLargeReplicaBytes = uint64_t{1} << 48;
+  std::set<std::pair<ServiceKind, Slot>> loading_sets;
+  VisitReplicaSets(
+      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+        const auto get_condition = [&](NodeId node) {
+          return health.get_condition({node, service}, slot);
+        };
+        if (std::ranges::none_of(replicas.nodes(), &ReplicaCondition::is_serving, get_condition) &&
+            std::ranges::any_of(replicas.nodes(), &ReplicaCondition::is_healthy, get_condition)) {
+          loading_sets.emplace(service, slot);
+        }
+      });
+  health.get_condition = [loading_sets = std::move(loading_sets),
+                          get_condition = health.get_condition](Address address, Slot slot) {
+    ReplicaCondition condition = get_condition(address, slot);
+    if (loading_sets.contains({address.service, slot})) condition.memory_bytes = kLargeReplicaBytes;
+    return condition;
+  };
+  return health;
+}
+
 void ApplyAction(const wire::AdminRequest& request, wire::NodeInfo& node) {
   if (request.action() == wire::AdminRequest::SET_ROLES) {
     node.set_state(wire::NodeInfo::ACTIVE);
@@ -112,6 +137,11 @@ Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
   std::optional<std::string> cause = CheckReplicaCounts(placement, next, health.get_health);
   if (!cause) cause = CheckMemory(next, health);
   if (cause) return Error{wire::INVALID_ARGUMENT, *cause + "; add a node first"};
+  if (CheckMemory(next, AssumeLargeLoadingReplicas(placement, health))) {
+    return Error{wire::UNAVAILABLE,
+                 "the memory that this change needs is unknown while all replicas of the forest or "
+                 "of a slot are loading; repeat it once they serve"};
+  }
   return next;
 }
 

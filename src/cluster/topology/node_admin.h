@@ -7,7 +7,8 @@
 namespace spantree {
 
 // Returns the map with the new states and roles. Fails if the remaining nodes would be too few for
-// the replicas, or would use more memory than they may.
+// the replicas, or would use more memory than they may. The error is UNAVAILABLE while that
+// depends on the size of replicas that are loading.
 Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
                                           const wire::AdminRequest& request,
                                           const ClusterHealth& health);
