@@ -176,8 +176,9 @@ std::vector<NodeId> LogClient::ListRelays() const {
 
 // With a single relay, its failure would delay every payload until the leader fetches it.
 bool LogClient::CanStreamPayload(size_t byte_count) const {
-  return byte_count >= exchange_.options().min_proposal_bytes && byte_count <= max_stream_bytes_ &&
-         leader() && leader() != rpc_.runtime().GetAddress().node && ListRelays().size() >= 2;
+  return byte_count >= exchange_.options().min_proposal_bytes &&
+         open_stream_bytes_ + byte_count <= max_stream_bytes_ && leader() &&
+         leader() != rpc_.runtime().GetAddress().node && ListRelays().size() >= 2;
 }
 
 void LogClient::StreamPayload(wire::Proposal& proposal, std::span<const NodeId> forest_nodes,
@@ -198,7 +199,9 @@ void LogClient::StreamPayload(wire::Proposal& proposal, std::span<const NodeId> 
   *proposal.mutable_reference() = range;
   proposal.set_source_node(self.node);
   proposal.set_source_service(static_cast<uint32_t>(self.service));
+  open_stream_bytes_ += range.byte_count();
   callback = [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
+    open_stream_bytes_ -= range.byte_count();
     exchange_.cache().RemoveChunksThrough(range);
     callback(std::move(reply));
   };

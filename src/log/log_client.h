@@ -175,6 +175,7 @@ class LogClient {
   Balancer read_balancer_;
   PayloadExchange exchange_;
   uint64_t max_stream_bytes_ = exchange_.options().GetMaxStreamBytes();
+  uint64_t open_stream_bytes_ = 0;  // The chunk cache has the only copy of these.
   bool can_subscribe_ = false;
   std::vector<Callback<LogBounds>> bounds_callbacks_;  // For the next request.
   Lifetime lifetime_;

@@ -35,8 +35,10 @@ class MemberWatcher {
     if (!raft.IsLeader() || 2 * std::ranges::count_if(voters, is_relayed) < voters.size()) {
       has_led_without_relays_ = raft.IsLeader();
     } else if (has_led_without_relays_) {
-      // The first one that is eligible takes effect.
-      for (const NodeId voter : voters) raft.TransferLeadership(voter);
+      // The first one that is eligible takes effect. A suspected one may have no relay yet.
+      for (const NodeId voter : voters) {
+        if (!monitor_.IsSuspected(voter)) raft.TransferLeadership(voter);
+      }
       has_led_without_relays_ = !raft.IsTransferringLeadership();
     }
   }

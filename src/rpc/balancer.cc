@@ -80,7 +80,7 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
   // An old call may have waited for a live node until that fell silent or resigned. The refusal
   // comes at a tick, so its timeout starts one tick early.
   TimePoint outage_start_time = std::max(call.start_time, last_success_time_);
-  std::erase_if(nodes, [&](NodeId node) {
+  const size_t failed_count = std::erase_if(nodes, [&](NodeId node) {
     if (!monitor_.IsFailed(node)) return false;
     outage_start_time = std::max(
         outage_start_time, now - monitor_.GetSilence(node) - monitor_.timeouts().GetTickInterval());
@@ -92,6 +92,18 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
   const bool awaits_reply = call.watch && std::ranges::count(nodes, call.node) > 0;
   if (awaits_reply && call.first_hop.node == call.node && monitor_.IsSuspected(call.node)) {
     MonitorNextNode(call, nodes);
+    // After another node's failure, one that is known to answer saves half of a second timeout.
+    const bool follows_failure =
+        failed_count > 0 ||
+        std::ranges::any_of(nodes, std::bind_front(&FailureMonitor::IsRelayed, &monitor_));
+    const auto is_alternative = [&](NodeId node) {
+      return monitor_.IsReachable(node) && !monitor_.IsSuspected(node) &&
+             std::ranges::count(call.tried_nodes, node) == 0;
+    };
+    if (follows_failure && std::ranges::any_of(nodes, is_alternative)) {
+      std::erase_if(nodes, std::not_fn(is_alternative));
+      call.send_time = now;
+    }
   }
   const bool can_send =
       call.PermitsCopy() && (call.watch || now - call.start_time < call.policy.retry_timeout);

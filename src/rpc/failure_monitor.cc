@@ -79,7 +79,9 @@ class FailureMonitor::MonitorService : public Service {
 
   bool AcceptsProbeFor(NodeId node) const {
     const std::lock_guard lock(monitor_.mutex_);
-    return node == monitor_.self_ || monitor_.IsRecent(monitor_.GetPeer(node).direct_message_tick);
+    return node == monitor_.self_ ||
+           monitor_.IsRecent(monitor_.GetPeer(node).direct_message_tick) ||
+           (monitor_.permits_all_paths_ && std::ranges::count(monitor_.cluster_nodes_, node) > 0);
   }
 
   void MeasureTimerLateness() {
@@ -133,6 +135,20 @@ class FailureMonitor::MonitorService : public Service {
     const std::vector<NodeId> candidates = monitor_.ListRelayCandidates();
     for (size_t count = std::min(candidates.size(), kMaxRelayProbesPerTick); count > 0; --count) {
       unsent_probes_.push_back({node, candidates[peer.next_candidate_index++ % candidates.size()]});
+    }
+    // New connections wait until the failover has ended, unless there is no other way.
+    const bool may_connect =
+        candidates.empty() ||
+        (monitor_.permits_all_paths_ && peer.silent_ticks >= 2 * monitor_.failure_ticks_);
+    if (!may_connect) return;
+    const std::vector<NodeId>& nodes = monitor_.cluster_nodes_;
+    for (size_t count = 0; count < nodes.size(); ++count) {
+      const NodeId relay = nodes[(monitor_.self_ + peer.next_cluster_node_index++) % nodes.size()];
+      if (relay == monitor_.self_ || monitor_.IsFailed(monitor_.GetPeer(relay)) ||
+          monitor_.GetPeer(relay).relay || std::ranges::count(candidates, relay) > 0) {
+        continue;
+      }
+      return unsent_probes_.push_back({node, relay});
     }
   }
 
@@ -214,6 +230,12 @@ bool FailureMonitor::IsSlow(NodeId node) const {
 void FailureMonitor::SetSlowNodes(std::set<NodeId> nodes) {
   const std::lock_guard lock(mutex_);
   slow_nodes_ = std::move(nodes);
+}
+
+void FailureMonitor::SetClusterNodes(std::vector<NodeId> nodes, bool permits_all_paths) {
+  const std::lock_guard lock(mutex_);
+  cluster_nodes_ = std::move(nodes);
+  permits_all_paths_ = permits_all_paths;
 }
 
 bool FailureMonitor::LacksCurrentForest(NodeId node) const {

@@ -9,7 +9,8 @@
 //  - A failed node is also probed through the nodes that have recently sent to this one. If one
 //    reaches it, that *relay* carries all messages in both directions until a direct probe is
 //    answered. So a partial or one-way partition lasts one failure timeout for every protocol.
-//  - A relay forwards probes only to its own recent peers, so the search opens no new path.
+//  - That search opens no new path. If it finds no relay, a node also tries the others in turn. In
+//    a large cluster only a node without a recent peer does, since any death would connect all.
 #pragma once
 
 #include <array>
@@ -66,6 +67,9 @@ class FailureMonitor {
   bool IsSlow(NodeId node) const;
   void SetSlowNodes(std::set<NodeId> nodes);
 
+  // The nodes of the cluster map. With `permits_all_paths`, any two of them may be connected.
+  void SetClusterNodes(std::vector<NodeId> nodes, bool permits_all_paths);
+
   // Creates the service of ServiceKind::kMonitor.
   std::unique_ptr<Service> CreateService(Runtime& runtime);
   // The other services send every message with this, instead of `runtime`.Send.
@@ -97,6 +101,7 @@ class FailureMonitor {
     NodeId requested_relay = 0;   // Found by the peer, which last confirmed it at `request_tick`.
     int64_t request_tick = kNever;
     size_t next_candidate_index = 0;
+    size_t next_cluster_node_index = 0;
 
     // Messages from before the announcement can follow it on another connection.
     bool IsExiting() const { return boot_id != 0 && boot_id == exiting_boot_id; }
@@ -124,6 +129,8 @@ class FailureMonitor {
   int64_t tick_ = 0;
   std::map<NodeId, Peer> peers_;
   std::set<NodeId> slow_nodes_;
+  std::vector<NodeId> cluster_nodes_;
+  bool permits_all_paths_ = false;
 };
 
 // Keeps a node monitored. Used on one service's thread.

@@ -361,6 +361,28 @@ TEST(StreamedWriteTest, GatewayOfAFollowerSendsOneCopyAndReceivesNone) {
   scenario.CheckAllLinks();
 }
 
+TEST(StreamedWriteTest, ConcurrentWritesDoNotEvictEachOthersChunks) {
+  auto config = MakeScenarioConfig(MakeSeparateRoles(5, 3, 3));
+  config.options.log.relay = {.min_proposal_bytes = 1000, .max_cache_bytes = 20'000};
+  Scenario scenario(config);
+  const NodeId follower = (scenario.monitor().status().leader + 1) % 5;
+  constexpr int kWriteCount = 30;
+  int response_count = 0;
+  for (int index = 0; index < kWriteCount; ++index) {
+    std::vector<Update> updates(500);
+    for (Update& update : updates) {
+      update =
+          Update::MakeDelete(LinkId(scenario.cluster().random().DrawBetween(1000, 1ULL << 60)));
+    }
+    scenario.client().Write(follower, scenario.client().history().AddRequest(std::move(updates)),
+                            [&](const Result<VersionRange>& versions) {
+                              EXPECT_TRUE(versions) << versions.error().message;
+                              ++response_count;
+                            });
+  }
+  scenario.WaitUntil("all writes have a response", [&] { return response_count == kWriteCount; });
+}
+
 TEST(EpochProtocolTest, CellReplacesCoordinatorWithoutShardsAndHandsBack) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 8, 3)));
   constexpr NodeId kCandidate = kFirstForest + 3;

@@ -228,11 +228,11 @@ INSTANTIATE_TEST_SUITE_P(Quick, ZoneLossTest, testing::Values(9, 32, 48, 64));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Full, ZoneLossTest, testing::Values(12, 16, 24, 70, 100, 200));
 
 // Some of these nodes lose their parent in the routing tree, and the epochs their coordinator.
-TEST(HubZoneLossTest, NoNodeWaitsHalfASecond) {
+TEST(HubZoneLossTest, NoNodeWaitsForTwoFailureTimeouts) {
   for (NodeId zone = 0; zone < 3; ++zone) {
     const Duration stall =
         MeasureZoneLossStall(100, zone, /*first_writer=*/0, /*steps_per_write=*/5);
-    EXPECT_LT(stall / 1ms, 500) << "zone=" << zone;
+    EXPECT_LE(stall / 1ms, 380) << "zone=" << zone;
   }
 }
 
@@ -244,9 +244,12 @@ NodeId DrawOtherShard(Scenario& scenario, NodeId excluded_node) {
 
 // The holder runs for 5 ms of every 100 ms, as under a CPU quota.
 TEST(StarvedNodeTest, LeaderAndCoordinatorLoseTheirRoles) {
-  for (const bool starves_leader : {true, false}) {
-    SCOPED_TRACE(fmt::format("starves_leader={}", starves_leader));
-    Scenario scenario({ChooseRoles(9)});
+  // The last two are before the finalization of an upgrade.
+  for (const auto& [starves_leader, protocol_version] :
+       {std::pair(true, 7U), {false, 7U}, {true, 6U}, {false, 6U}}) {
+    SCOPED_TRACE(
+        fmt::format("starves_leader={} protocol_version={}", starves_leader, protocol_version));
+    Scenario scenario({.nodes = ChooseRoles(9), .protocol_version = protocol_version});
     const auto get_holder = [&] {
       const ClusterStatus& status = scenario.monitor().status();
       return starves_leader ? status.leader : status.coordinator.value();

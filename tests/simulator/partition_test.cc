@@ -44,6 +44,37 @@ TEST(PartitionTest, EpochsResumeSoonAfterLongIsolationOfShard) {
   EXPECT_LE(scenario.world().GetTime() - heal_time, 2s);
 }
 
+// The gateway has had no message from the last node. In the second cluster, that node has had
+// none from the forest replica either.
+TEST(PartitionTest, NodeThatIsNoRecentPeerBecomesTheRelay) {
+  constexpr NodeId kGateway = 1;
+  const NodeRoles all_roles{.log = true, .forest = true, .shard = true};
+  for (const std::vector<NodeRoles>& nodes :
+       {std::vector<NodeRoles>{all_roles, {}, {.shard = true}},
+        std::vector<NodeRoles>{{.forest = true, .shard = true}, {}, {.log = true}, {}}}) {
+    SCOPED_TRACE(fmt::format("node_count={}", nodes.size()));
+    Scenario scenario({nodes});
+    // Whether the gateway gets the periodic notices depends on its position in the map.
+    scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+      return envelope.message.cluster().membership().has_cluster_notice() ? Verdict::kDrop
+                                                                          : Verdict::kDeliver;
+    });
+    scenario.world().RunFor(2s);
+    for (NodeId node = 0; node + 1 < nodes.size(); ++node) {
+      if (node == kGateway) continue;
+      scenario.world().network().Block(node, kGateway);
+      scenario.world().network().Block(kGateway, node);
+    }
+    // The first requests start the search.
+    scenario.WriteOnce(kGateway, scenario.generator().DrawUpdates());
+    scenario.Export(kGateway);
+    scenario.world().RunFor(1s);
+    scenario.Export(kGateway);
+    EXPECT_TRUE(scenario.WriteOnce(kGateway, scenario.generator().DrawUpdates()));
+    EXPECT_TRUE(scenario.Export(kGateway));
+  }
+}
+
 TEST(PartitionTest, DeposedLeaderServesNoStaleRead) {
   Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
   const NodeId leader = scenario.monitor().status().leader;

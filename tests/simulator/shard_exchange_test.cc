@@ -75,5 +75,25 @@ TEST(ShardExchangeTest, NodeThatFailsAtAnyMessageDelaysAtMostTwoEpochs) {
   }
 }
 
+// The cell's plan names the victim, but the victim's order lacks the merge, as after a change of
+// its cell or of its slot's primary.
+TEST(ShardExchangeTest, MergeEndsWithoutATimeoutIfAMemberDoesNotStartIt) {
+  Scenario scenario(MakeExchangeConfig(), 1, kDenseGraph);
+  bool has_removed_merge = false;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const auto& slots = envelope.message.cluster().work_reply().slots();
+    if (envelope.destination.node != kVictim || slots.empty() || !slots[0].has_merge_members()) {
+      return Verdict::kDeliver;
+    }
+    has_removed_merge = true;
+    Envelope copy = envelope;
+    copy.message.mutable_cluster()->mutable_work_reply()->mutable_slots(0)->clear_merge_members();
+    scenario.world().Schedule({}, [&scenario, copy] { scenario.world().network().Send(copy); });
+    return Verdict::kDrop;
+  });
+  EXPECT_LT(DeleteTreeLinks(scenario), Timeouts().GetMinMergeTimeout());
+  EXPECT_TRUE(has_removed_merge);
+}
+
 }  // namespace
 }  // namespace spantree::sim

@@ -250,6 +250,10 @@ TEST_P(RandomPartitionTest, StallIsShort) {
 // leader, and no follower does.
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomPartitionTest,
                          testing::Values(1, 2, 3, 4, 5, 6, 27, 113, 487, 496, 647));
+// These have exceeded the limit before.
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomPartitionTest,
+                         testing::Values(5209, 5254, 5287, 5299, 5352, 5496));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, RandomPartitionTest, testing::Range(5000, 6000));
 
 // A client without timeouts or probes can then retry at another node.
 TEST(LostLeaderTest, NodeRefusesDefinitelyWithinHalfASecond) {

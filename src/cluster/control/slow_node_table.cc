@@ -1,6 +1,7 @@
 #include "cluster/control/slow_node_table.h"
 
 #include "cluster/member/reports.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "io/supported_protocols.h"
 
 namespace spantree {
@@ -88,8 +89,6 @@ std::map<NodeId, SlowNodeTable::Excess> SlowNodeTable::FindExcesses() const {
 }
 
 void SlowNodeTable::UpdateSlowNodes() {
-  // A coordinator of an earlier protocol version would not yield to its successor.
-  if (context_.active_protocol_version < kProtocolVersion7) return;
   const TimePoint now = context_.now;
   const Duration interval = GetReportInterval(*context_.placement);
   const Duration max_age = kMaxSampleAgeIntervals * interval;
@@ -98,6 +97,12 @@ void SlowNodeTable::UpdateSlowNodes() {
                   [&](const auto& entry) { return now - entry.second.report_time > max_age; });
   }
   std::map<NodeId, Excess> excesses = FindExcesses();
+  // The nodes of release 0.2.0 ignore the list, and would disagree about the coordinator.
+  if (FindHighestCommonProtocol(*context_.placement) < kProtocolVersion7) {
+    slow_nodes_.clear();
+    excess_durations_.clear();
+    return TransferLeadershipIfSlow(std::move(excesses), interval);
+  }
   for (auto& [node, duration] : excess_durations_) {
     if (excesses[node].share > kRecoveryShare) continue;
     duration -= interval;

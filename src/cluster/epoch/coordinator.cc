@@ -63,6 +63,14 @@ void Coordinator::StartRound(wire::AttemptId id) {
       context_.options.timeouts.GetEpochRetryTimeout(context_.CountUpdates(id))};
   round_.emplace(std::move(id), timing, context_.now);
   round_->is_large = is_large;
+  // A zone may have failed with the last coordinator, so that too few results start the hedge. In a
+  // long epoch the secondaries notice that themselves.
+  const Timeouts& timeouts = context_.options.timeouts;
+  if (const std::optional<NodeId> last_coordinator = context_.forest.last_coordinator;
+      last_coordinator && !context_.is_available(*last_coordinator) &&
+      timing.retry_interval <= timeouts.failure_timeout) {
+    round_->gather.ExpireRetryTimer(context_.now + timeouts.retry_delay);
+  }
   SendRequest({hedge_policy_.late_slots()});
 }
 

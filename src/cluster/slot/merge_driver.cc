@@ -2,6 +2,7 @@
 
 #include "cluster/member/metrics.h"
 #include "io/checksum.h"
+#include "io/supported_protocols.h"
 
 namespace spantree {
 
@@ -9,38 +10,60 @@ void MergeDriver::MergeCertificate(const wire::AttemptId& attempt,
                                    const wire::MergeMembers& members, Slot slot,
                                    uint32_t fragment_count, std::vector<CrossingLink> certificate,
                                    Duration timeout, ResultCallback callback) {
-  const auto member = std::ranges::find(members.slots(), slot.value);
-  SlotState* state = member == members.slots().end() ? nullptr : EnterAttempt(slot, attempt);
+  SlotState* state = EnterAttempt(slot, attempt);
   // The other members do not repeat their messages for a repeated search.
   if (state == nullptr || std::exchange(state->has_started, true)) return callback(certificate);
 
-  ++merge_count_;
-  wire::MergeMessage header;
-  *header.mutable_attempt() = attempt;
-  // Attempts on competing deltas can have equal epochs and versions.
-  header.set_members_hash(
-      ComputeChecksum(members.SerializeAsString() + attempt.SerializeAsString()));
-  state->running.emplace(CertificateMerge(member - members.slots().begin(), members.slots_size(),
-                                          fragment_count, std::move(certificate)),
-                         members, std::move(header), std::move(callback), runtime_.GetTime());
-  ScheduleTimeout(*state, timeout);
-  SendMessages(*state);
-  for (auto& [rank, message] : std::exchange(state->early_messages, {})) {
-    HandleMessage(std::move(message));
+  if (const auto member = std::ranges::find(members.slots(), slot.value);
+      member == members.slots().end()) {
+    callback(certificate);
+  } else {
+    ++merge_count_;
+    wire::MergeMessage header;
+    *header.mutable_attempt() = attempt;
+    // Attempts on competing deltas can have equal epochs and versions.
+    state->members_hash =
+        ComputeChecksum(members.SerializeAsString() + attempt.SerializeAsString());
+    header.set_members_hash(*state->members_hash);
+    state->running.emplace(CertificateMerge(member - members.slots().begin(), members.slots_size(),
+                                            fragment_count, std::move(certificate)),
+                           members, std::move(header), std::move(callback), runtime_.GetTime());
+    ScheduleTimeout(*state, timeout);
+    SendMessages(*state);
+  }
+  for (auto& [rank, early] : std::exchange(state->early_messages, {})) {
+    HandleStep(*state, early.first, std::move(early.second));
   }
 }
 
-void MergeDriver::HandleMessage(wire::MergeMessage message) {
-  SlotState* state = EnterAttempt(Slot(message.slot()), message.attempt());
-  if (state == nullptr) return;
-  if (!state->has_started) {
-    const uint32_t rank = message.step().sender_rank();
-    state->early_messages[rank] = std::move(message);
-  } else if (state->running && state->running->header.members_hash() == message.members_hash()) {
-    state->running->message_time = runtime_.GetTime();
-    state->running->merge.HandleMessage(std::move(*message.mutable_step()));
-    SendMessages(*state);
+void MergeDriver::HandleMessage(NodeId sender, wire::MergeMessage message, bool is_primary) {
+  if (!message.has_step()) {
+    for (auto& [slot, state] : slots_) {
+      if (state.running && state.members_hash == message.members_hash()) FinishMerge(state);
+    }
+    return;
   }
+  SlotState* state = EnterAttempt(Slot(message.slot()), message.attempt());
+  if (state != nullptr && state->has_started) return HandleStep(*state, sender, std::move(message));
+  if (state == nullptr || !is_primary) return SendRefusal(sender, message.members_hash());
+  const uint32_t rank = message.step().sender_rank();
+  state->early_messages[rank] = {sender, std::move(message)};
+}
+
+void MergeDriver::HandleStep(SlotState& state, NodeId sender, wire::MergeMessage message) {
+  if (state.members_hash != message.members_hash())
+    return SendRefusal(sender, message.members_hash());
+  if (!state.running) return;
+  state.running->message_time = runtime_.GetTime();
+  state.running->merge.HandleMessage(std::move(*message.mutable_step()));
+  SendMessages(state);
+}
+
+void MergeDriver::SendRefusal(NodeId destination, uint64_t members_hash) {
+  if (protocol_.active_version() < kProtocolVersion7) return;
+  wire::Message message;
+  message.mutable_cluster()->mutable_merge()->set_members_hash(members_hash);
+  runtime_.Send({destination, ServiceKind::kShard}, std::move(message));
 }
 
 void MergeDriver::AbandonMerges(std::optional<NodeId> node) {
@@ -59,6 +82,7 @@ MergeDriver::SlotState* MergeDriver::EnterAttempt(Slot slot, const wire::Attempt
     state.has_started = false;
     state.early_messages.clear();
     if (state.running) FinishMerge(state);
+    state.members_hash.reset();
   }
   return &state;
 }
@@ -91,7 +115,13 @@ void MergeDriver::ScheduleTimeout(SlotState& state, Duration timeout) {
 void MergeDriver::FinishMerge(SlotState& state) {
   const std::vector<CrossingLink> links = state.running->merge.GetRemainingLinks();
   const ResultCallback callback = std::move(state.running->callback);
-  if (!state.running->merge.IsFinished()) ++incomplete_count_;
+  if (!state.running->merge.IsFinished()) {
+    ++incomplete_count_;
+    for (const NodeId node : state.running->members.nodes()) {
+      SendRefusal(node, state.running->header.members_hash());
+    }
+    state.members_hash.reset();
+  }
   merge_duration_ += runtime_.GetTime() - state.running->start_time;
   state.running.reset();
   callback(links);

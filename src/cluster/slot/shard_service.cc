@@ -39,7 +39,12 @@ void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessa
     snapshot_orders_.TakeSnapshots(std::bind_front(&ShardService::FindStore, this));
     return rpc().Reply(caller, {});
   }
-  if (message.has_merge()) return merges_.HandleMessage(std::move(*message.mutable_merge()));
+  if (message.has_merge()) {
+    const Slot slot(message.merge().slot());
+    const bool is_primary = FindStore(slot) != nullptr && FindReplicaRank(slot) == 0;
+    return merges_.HandleMessage(caller.address.node, std::move(*message.mutable_merge()),
+                                 is_primary);
+  }
   if (message.has_shared_payload()) {
     return payloads_.AddPayload(std::move(*message.mutable_shared_payload()));
   }

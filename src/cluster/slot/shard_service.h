@@ -75,7 +75,7 @@ class ShardService : public Member {
   uint32_t active_slot_count_ = 0;    // As of the last report.
   uint32_t previous_slot_count_ = 0;  // As of the report before that.
   PayloadCache payloads_{runtime()};
-  MergeDriver merges_{runtime()};
+  MergeDriver merges_{runtime(), protocol()};
   SearchQueue secondary_searches_{runtime()};
   std::list<NodeWatch> watches_;
   std::set<NodeId> watched_primaries_;

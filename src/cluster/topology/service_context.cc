@@ -5,6 +5,16 @@
 #include "cluster/topology/sizing.h"
 
 namespace spantree {
+namespace {
+
+void SetMonitoredCluster(const wire::Placement& placement, NodeContext& context) {
+  std::vector<NodeId> nodes;
+  for (const wire::NodeInfo& node : placement.nodes()) nodes.push_back(node.id());
+  context.failure_monitor.SetClusterNodes(
+      std::move(nodes), /*permits_all_paths=*/GetTreeDepth(placement, context.options) == 1);
+}
+
+}  // namespace
 
 RelayOptions GetRelayOptions(NodeContext& context, NodeId node) {
   RelayOptions options = context.options.log.relay;
@@ -19,7 +29,9 @@ ServiceContext::ServiceContext(Runtime& runtime, NodeContext& node_context)
       log_(rpc_, node_context.failure_monitor, node_context.map.GetPlacement()->log_members(),
            GetRelayOptions(node_context, node()), &node_context.witness),
       placement_(node_context.map.GetPlacement()),
-      layout_(*placement_, options(), node()) {}
+      layout_(*placement_, options(), node()) {
+  SetMonitoredCluster(*placement_, node_context_);
+}
 
 std::optional<wire::History> ServiceContext::GetOwnHistory() const {
   wire::History history = witness().GetHistory();
@@ -40,6 +52,7 @@ void ServiceContext::RefreshPlacement() {
   if (std::exchange(placement_, placement) == placement) return;
   layout_ = {*placement, options(), node(), slow_nodes_};
   slots_ = ListSlots(*placement);
+  SetMonitoredCluster(*placement, node_context_);
 }
 
 void ServiceContext::UpdateClusterView(const wire::ReportReply& reply) {
