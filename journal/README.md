@@ -221,6 +221,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-compaction-stalls-raft](bug-compaction-stalls-raft.md): A compaction of the log stalled its Raft thread
 - [bug-concurrent-look-alikes](bug-concurrent-look-alikes.md): Two concurrent writes stored look-alike spellings as two sites
 - [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other
+- [bug-concurrent-streams-evict-chunks](bug-concurrent-streams-evict-chunks.md): Concurrent large writes got 503 without a fault
 - [bug-connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle connections ended a node that had few descriptors
 - [bug-connector-acts-as-synchronous-standby](bug-connector-acts-as-synchronous-standby.md): The connector stood in for the synchronous standby
 - [bug-connector-retries-oversized-write](bug-connector-retries-oversized-write.md): The connector repeated a request that was too large for a node
@@ -264,6 +265,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
+- [bug-epochs-wait-for-dead-nodes](bug-epochs-wait-for-dead-nodes.md): A large epoch waited for timeouts although a node was known to have failed
 - [bug-equal-node-cannot-replace-full-node](bug-equal-node-cannot-replace-full-node.md): An equal node could not replace a nearly full one
 - [bug-errors-omit-full-log-disks](bug-errors-omit-full-log-disks.md): Errors did not name completely full log disks
 - [bug-errors-repeat-secrets](bug-errors-repeat-secrets.md): Error messages repeated tokens and passwords
@@ -276,6 +278,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-export-truncated-for-http10-client](bug-export-truncated-for-http10-client.md): Behind nginx, a truncated export looked complete to an HTTP/1.0 client
 - [bug-expression-index-stops-copy](bug-expression-index-stops-copy.md): An expression index stopped every copy
 - [bug-failback-reuses-stale-slot](bug-failback-reuses-stale-slot.md): After a failback the connector used the former primary's old slot
+- [bug-failover-takes-two-timeouts](bug-failover-takes-two-timeouts.md): A partial partition or the loss of a zone could cost two timeouts
 - [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
 - [bug-fast-member-ends-slow-election](bug-fast-member-ends-slow-election.md): A member with a fast disk ended every election of a slower one
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
@@ -316,6 +319,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
 - [bug-hung-leader-stays-beside-hung-read](bug-hung-leader-stays-beside-hung-read.md): A leader whose write hung stayed if a read hung on a follower
 - [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
+- [bug-idle-node-is-no-relay](bug-idle-node-is-no-relay.md): A node that reached both sides of a partition was never tried as a relay
 - [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
 - [bug-ids-rounded-by-printf](bug-ids-rounded-by-printf.md): Ids that `%g` had rounded were merged
 - [bug-import-calls-lost-rows-stored](bug-import-calls-lost-rows-stored.md): An import called rows stored that a forced recovery had lost
@@ -344,6 +348,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-medium-paths-refused](bug-medium-paths-refused.md): Paths of 257 to 4,096 links got 429 under moderate load
 - [bug-memory-alert-follows-refusal](bug-memory-alert-follows-refusal.md): Puts could be refused without the memory alert firing
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
+- [bug-merge-waits-for-absent-member](bug-merge-waits-for-absent-member.md): A merge among slots waited for a member that never started it
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
 - [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
 - [bug-mixed-log-survives-upgrade](bug-mixed-log-survives-upgrade.md): A log with discarded entries was trusted once d7e3101 had appended to it
@@ -522,6 +527,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stalled-small-node-blocks-puts](bug-stalled-small-node-blocks-puts.md): A small forest node that reported without progress blocked the puts
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
 - [bug-standby-ends-connector](bug-standby-ends-connector.md): A switchover ended a connector with a tree table
+- [bug-starved-node-keeps-jobs-until-finalization](bug-starved-node-keeps-jobs-until-finalization.md): A starved node kept its jobs until the upgrade was finalized
 - [bug-status-returns-lost-version](bug-status-returns-lost-version.md): `/healthz` and `/v1/status` returned a lost version
 - [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site

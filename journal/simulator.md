@@ -125,4 +125,4 @@ With the corrected guard (54d286b), seeds 1 to 100,000 pass, and so do 5,000 wit
 | Run | Failure |
 |---|---|
 | `--bulk` seed 7500597 at 99ed6bc; `--bulk --resize` seed 7600314, and with `--competing-deltas` also 7600286, at 4459541 | A slot that falls behind a history of 1,000 bytes relabels all its links and falls behind again, so the cluster does not become healthy. No answer is wrong. The likely fix is a work reply that says that the labels are still valid. |
-| `RandomPartitionTest` seeds 5209 and 5254 at 3c157d2, 2 of 300 fresh ones | Writes stall for 510 and 1,010 ms, against a limit of 450. Not fixed. |
+| `RandomPartitionTest` seeds 5209 and 5254 at 3c157d2, 2 of 300 fresh ones | Writes stall for 510 and 1,010 ms, against a limit of 450. [Fixed](bug-failover-takes-two-timeouts.md). |

@@ -24,7 +24,7 @@ Nodes report the recent time of steps that their peers perform with equal work, 
 | Dividing a scan between both other replicas | Not built. Replicas have different layouts, so the parts must be ranges of keys or hashes, and a scan reads every label either way. |
 
 A slow node still applies every delta and searches its own slot, without being waited for, so its recovery shows. The list is empty until protocol 7 is active,
-since a coordinator of 0.2.0 would not yield. Until then no role leaves a starved node.
+since a coordinator of 0.2.0 would not yield. [That has since been narrowed](bug-starved-node-keeps-jobs-until-finalization.md) to clusters with such a node.
 
 ## Results
 
