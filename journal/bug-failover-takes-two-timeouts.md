@@ -12,7 +12,7 @@ Four of the seeds 5200 to 5499 exceeded 450 ms, and 8 of 72 zone losses on 100 n
 
 **Cost.** One hedge per takeover. While one of its nodes is failed or relayed, a call is repeated after 125 ms of silence instead of 250.
 
-**Tests.** `HubZoneLossTest` has the limit of 380 ms again. With 120 seeds its longest stall was 362 ms. `RandomPartitionTest` also runs the seeds above, and as `DISABLED_Full` the seeds 5000 to 5999.
+**Tests.** `HubZoneLossTest` has the limit of 380 ms again. With 120 seeds its longest stall was 362 ms. `RandomPartitionTest` also runs the seeds above, and as `DISABLED_Full` the seeds 5000 to 5999, which all pass. `BalancerTest` and `CoordinatorChoiceTest` have a case each.
 
 The tests with 1,000 nodes had not run since the log got seven voters. `NodeLossTest` then counted 50 peers of a log member against a limit of 48: the six other members, 41 forest replicas and three more nodes.
 Its limit now follows the number of hubs.

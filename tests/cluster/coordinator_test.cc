@@ -197,6 +197,14 @@ TEST(CoordinatorChoiceTest, TakesOverInTurnFromACoordinatorThatCommitsNothing) {
   EXPECT_EQ(node.AdvanceTime(20ms), SendToEach({1, 2, 4}, "request 0..1 []"));
 }
 
+TEST(CoordinatorChoiceTest, SuccessorOfAFailedCoordinatorRetriesItsFirstEpochEarly) {
+  EpochTranscript node(2);
+  node.state.last_coordinator = 1;
+  node.unavailable_nodes = {1};
+  EXPECT_EQ(node.AddWrite(), SendToEach({1, 3, 4}, "request 0..1 []"));
+  EXPECT_EQ(node.AdvanceTime(20ms), SendToEach({1, 3, 4}, "retry 0..1 [0, 1, 2, 3]"));
+}
+
 TEST(CoordinatorChoiceTest, ContinuesUntilTheFirstNodeOfANewMapHasStarted) {
   EpochTranscript node(1);
   node.AddWrite();

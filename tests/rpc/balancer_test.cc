@@ -71,6 +71,15 @@ TEST_F(BalancerTest, FailedNodeDelaysOnlyTheFirstCall) {
   EXPECT_LE(latency, 2ms);
 }
 
+TEST_F(BalancerTest, SecondFailureCostsHalfATimeoutIfAnotherNodeIsKnownToAnswer) {
+  GetMachine(1).Pause();
+  EXPECT_EQ(RunCall()->node, 2);
+  GetMachine(2).Pause();
+  ASSERT_TRUE(CallNode(0, 3));
+  EXPECT_EQ(RunCall()->node, 3);
+  EXPECT_LE(latency, 155ms);
+}
+
 TEST_F(BalancerTest, SlowTransferPreventsHedgesAndExtendsTheTimeout) {
   policy.transfer_timeout = 20s;
   SetReplyDelay(1, 15s);
