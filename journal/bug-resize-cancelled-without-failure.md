@@ -13,6 +13,7 @@ Nothing had failed. A node that did die discarded all loaded slots.
 
 **Fix.** Each decision has its own signal.
 - `PlanReplicaSets` gives a failed next replica a substitute, as it does for an active one. A slot is ready once as many replicas as it has home nodes are loaded.
+  That needs protocol version 7, since a leader of 0.2.0 would wait for the home node.
 - A resize is cancelled if a failed replica has no substitute, if a replica is stalled for the replacement timeout and no peer works, by a crash loop, and by a lack of memory or disk space.
 - The map's `resize_backoff` counts the cancellations and names the last cause. Release 0.2.0 ignores that field, so it needs no protocol version. Nodes share no clock, so a new leader waits the whole delay again.
 - Chunks are read on the urgent lane. A wave has at most 21 slots if more would read one source, which pins at most 64 files.

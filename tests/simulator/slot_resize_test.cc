@@ -24,8 +24,10 @@ class SlotResizeScenario : public Scenario {
  public:
   explicit SlotResizeScenario(uint64_t seed,
                               const WorkloadOptions& options = {.has_analysis_queries = true},
-                              Duration replacement_timeout = 5s)
-      : Scenario(MakeConfig(replacement_timeout), seed), workload_(client(), options) {
+                              Duration replacement_timeout = 5s,
+                              uint32_t protocol_version = GetSupportedProtocols().max_version)
+      : Scenario(MakeConfig(replacement_timeout, protocol_version), seed),
+        workload_(client(), options) {
     workload_.Start();
     WaitUntilTruncated(client().floor());
   }
@@ -83,8 +85,9 @@ class SlotResizeScenario : public Scenario {
   }
 
  private:
-  static ClusterConfig MakeConfig(Duration replacement_timeout) {
+  static ClusterConfig MakeConfig(Duration replacement_timeout, uint32_t protocol_version) {
     ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, kForestNodes.size(), 3));
+    config.protocol_version = protocol_version;
     config.options.cuts_per_merge_member = 1;
     config.options.replacement_timeout = replacement_timeout;
     config.options.links_per_export_page = 2;
@@ -191,6 +194,21 @@ TEST(SlotResizeTest, ADeadNodeGetsSubstitutesAndTheLoadedSlotsStay) {
   EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 7);
   scenario.WaitUntilTruncated(scenario.client().floor());
   machine.Start();
+  scenario.ExpectSlotCount(7);
+  scenario.CheckFinalState();
+}
+
+TEST(SlotResizeTest, AtProtocolVersion6ADeadNodeCancelsTheSplitUntilItReturns) {
+  SlotResizeScenario scenario(1, {.has_analysis_queries = true}, /*replacement_timeout=*/5s,
+                              /*protocol_version=*/6);
+  scenario.AddShards(4);
+  scenario.WaitUntil("the split has begun", [&] { return scenario.HasSlot(Slot(0, 7)); });
+  const NodeId node = FindSlotReplicas(scenario.cluster().GetPlacement(), Slot(0, 7)).nodes(0);
+  scenario.GetMachine(node).CutPower();
+  scenario.WaitUntil("the split is cancelled", [&] { return !scenario.HasSlot(Slot(0, 7)); });
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  EXPECT_EQ(scenario.cluster().GetPlacement().slots_size(), 3);
+  scenario.GetMachine(node).Start();
   scenario.ExpectSlotCount(7);
   scenario.CheckFinalState();
 }

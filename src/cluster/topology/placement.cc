@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/topology/protocol_upgrade.h"
 #include "cluster/topology/sizing.h"
+#include "io/supported_protocols.h"
 #include "raft/members.h"
 
 namespace spantree {
@@ -334,11 +336,16 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     current = std::move(planned);
   };
   plan_set(*placement.mutable_forest(), ServiceKind::kForest, Slot());
-  for (auto* sets : {placement.mutable_slots(), placement.mutable_next_slots()}) {
-    for (int index = 0; index < sets->size(); ++index) {
-      if (sets != &placement.slots() && sets->Get(index).nodes().empty()) continue;
-      plan_set(*sets->Mutable(index), ServiceKind::kShard, Slot(index, sets->size()));
-    }
+  for (int index = 0; index < placement.slots_size(); ++index) {
+    plan_set(*placement.mutable_slots(index), ServiceKind::kShard, GetSlot(placement, index));
+  }
+  // A leader of release 0.2.0 would wait forever for the home node of a next slot with a
+  // substitute.
+  if (GetProtocolVersion(placement) < kProtocolVersion7) return;
+  for (int index = 0; index < placement.next_slots_size(); ++index) {
+    if (placement.next_slots(index).nodes().empty()) continue;
+    plan_set(*placement.mutable_next_slots(index), ServiceKind::kShard,
+             Slot(index, placement.next_slots_size()));
   }
 }
 
