@@ -7,7 +7,6 @@
 namespace spantree {
 namespace {
 
-constexpr std::string_view kFileStem = "slot-updates";
 constexpr size_t kMaxBufferBytes = 256 << 10;
 // A pass uses a part of the memory above the threshold at which a node is full, a tenth by default.
 // Only one pass of a service runs at a time.
@@ -18,13 +17,14 @@ constexpr uint64_t kPassBytesPerUpdate = 168;
 
 }  // namespace
 
-SlotReplay::SlotReplay(Runtime& runtime, uint64_t min_free_bytes, uint64_t memory_limit_bytes)
+SlotReplay::SlotReplay(Runtime& runtime, const std::string& file_stem, uint64_t min_free_bytes,
+                       uint64_t memory_limit_bytes)
     : runtime_(runtime),
       files_(runtime.GetFileSystem()),
       min_free_bytes_(min_free_bytes),
       max_pass_update_count_(memory_limit_bytes / kMemoryLimitPerPassByte / kPassBytesPerUpdate +
                              1),
-      file_(files_, std::string(kFileStem)) {}
+      file_(files_, file_stem + ".updates") {}
 
 void SlotReplay::ReadUpdates(LogClient& log, Lifetime& lifetime, Slot slot, Version after_version,
                              Version through_version, const Callback<std::monostate>& callback) {
@@ -63,13 +63,9 @@ void SlotReplay::WriteBuffer() {
   const std::string bytes = std::exchange(buffer_, {});
   const uint64_t required_bytes = min_free_bytes_ + bytes.size();
   if (const uint64_t free_bytes = files_.GetFreeBytes(); free_bytes < required_bytes) {
+    RemoveFile();
     throw IoError(fmt::format("the replay of the log needs {} bytes, and {} are free",
                               required_bytes, free_bytes));
-  }
-  // Without a name, the file is deleted with this object, and the next replay can reuse the name.
-  if (!file_.file()) {
-    file_.Write(0, "");
-    files_.RemoveFile(fmt::format("{}{}", kFileStem, TemporaryFile::kSuffix));
   }
   const uint64_t offset = blocks_.empty() ? 0 : blocks_.back().offset + blocks_.back().byte_count;
   file_.Write(offset, bytes);
@@ -125,8 +121,11 @@ void SlotReplay::ReplayLinks(const CheckpointReader* checkpoint, Slot slot,
     std::ranges::sort(links, {}, &Link::id);
     sink(links);
   }
-  // The last close frees the file's blocks, which is too slow for the service's thread.
-  file_.Discard();
+  RemoveFile();
+}
+
+void SlotReplay::RemoveFile() {
+  if (file_.file()) file_.Discard();
 }
 
 }  // namespace spantree

@@ -18,10 +18,11 @@ namespace spantree {
 // Create it with std::make_shared, since the bulk disk lane shares it.
 class SlotReplay : public std::enable_shared_from_this<SlotReplay> {
  public:
-  // The temporary file leaves `min_free_bytes` of the disk free.
-  SlotReplay(Runtime& runtime, uint64_t min_free_bytes)
-      : SlotReplay(runtime, min_free_bytes, runtime.GetMemoryLimitBytes()) {}
-  SlotReplay(Runtime& runtime, uint64_t min_free_bytes, uint64_t memory_limit_bytes);
+  // The temporary file is named after `file_stem`, and leaves `min_free_bytes` of the disk free.
+  SlotReplay(Runtime& runtime, const std::string& file_stem, uint64_t min_free_bytes)
+      : SlotReplay(runtime, file_stem, min_free_bytes, runtime.GetMemoryLimitBytes()) {}
+  SlotReplay(Runtime& runtime, const std::string& file_stem, uint64_t min_free_bytes,
+             uint64_t memory_limit_bytes);
 
   // Reads the updates of `slot` in (after_version, through_version]. Waits for the log, and fails
   // if that does not continue `after_version`, or with DISK_FULL. `lifetime` cancels it.
@@ -32,6 +33,10 @@ class SlotReplay : public std::enable_shared_from_this<SlotReplay> {
   // updates, to `sink` once. A null `checkpoint` is the empty slot.
   void ReplayLinks(const CheckpointReader* checkpoint, Slot slot,
                    const std::function<void(std::span<const Link>)>& sink);
+
+  // Blocking; ReplayLinks calls it. Without it, the next replay with the same `file_stem`, or the
+  // next start, removes the file. The destructor cannot, since it may run on the service's thread.
+  void RemoveFile();
 
   // Thread-safe. Changes with each reply of the log, and with each block that is read.
   uint64_t progress_count() const { return progress_count_; }

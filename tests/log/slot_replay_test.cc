@@ -63,7 +63,7 @@ class SlotReplayTest : public testing::Test {
 };
 
 TEST_F(SlotReplayTest, AppliesUpdatesBeyondItsMemoryInSeveralPasses) {
-  const auto replay = std::make_shared<SlotReplay>(runtime, 0, kMemoryLimitBytes);
+  const auto replay = std::make_shared<SlotReplay>(runtime, "replay", 0, kMemoryLimitBytes);
   ASSERT_TRUE(ReadUpdates(*replay));
   const uint64_t read_count = replay->progress_count();
   EXPECT_GT(read_count, 1);
@@ -82,8 +82,8 @@ TEST_F(SlotReplayTest, AppliesUpdatesBeyondItsMemoryInSeveralPasses) {
 }
 
 TEST_F(SlotReplayTest, LeavesTheMinimumOfDiskSpaceFree) {
-  const uint64_t min_free_bytes = runtime.GetFileSystem().GetFreeBytes() - 1000;
-  const auto replay = std::make_shared<SlotReplay>(runtime, min_free_bytes);
+  const uint64_t min_free_bytes = runtime.GetFileSystem().GetFreeBytes() - (1 << 20);
+  const auto replay = std::make_shared<SlotReplay>(runtime, "replay", min_free_bytes);
   EXPECT_EQ(GetErrorCode(ReadUpdates(*replay)), wire::DISK_FULL);
   EXPECT_GE(runtime.GetFileSystem().GetFreeBytes(), min_free_bytes);
 }

@@ -58,7 +58,7 @@ void ForestRebuild::DownloadSlot() {
 }
 
 void ForestRebuild::ReadUpdates(Version after_version) {
-  const auto replay = std::make_shared<SlotReplay>(service_.runtime(),
+  const auto replay = std::make_shared<SlotReplay>(service_.runtime(), "rebuild",
                                                    GetCheckpointMarginBytes(service_.options()));
   replay->ReadUpdates(service_.log(), lifetime_, slot_, after_version, bounds_.last_epoch_version,
                       std::bind_front(&ForestRebuild::MergeSlot, this, replay));

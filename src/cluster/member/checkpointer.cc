@@ -78,6 +78,14 @@ class CheckpointVerifier {
   std::optional<CheckpointReader> reader_;  // Absent between two passes.
 };
 
+// The last close of a replaced file frees its blocks, which is too slow for the service's thread.
+void CloseScrubbedFile(Runtime& runtime, Scrubber::Step& scrub_step) {
+  if (!scrub_step) return;
+  runtime.RunInBackground(
+      Lane::kBulkDisk, [step = std::exchange(scrub_step, nullptr)]() mutable { step = nullptr; },
+      [] {});
+}
+
 }  // namespace
 
 std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind service) {
@@ -103,7 +111,11 @@ Checkpointer::Checkpointer(ServiceContext& service, CheckpointStore& store, std:
   RestartInterval();
 }
 
-Checkpointer::~Checkpointer() = default;
+Checkpointer::~Checkpointer() {
+  scrubber_.reset();
+  // The write may have replaced the file that the scrub has open.
+  if (is_writing_) CloseScrubbedFile(service_.runtime(), scrub_step_);
+}
 
 void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
   lifetime_.Renew();
@@ -291,12 +303,7 @@ void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
 void Checkpointer::Claim(const CheckpointHeader& header) {
   claim_ = header;
   scrubber_.reset();
-  // The last close of a replaced file frees its blocks, which is too slow for this thread.
-  if (scrub_step_) {
-    service_.runtime().RunInBackground(
-        Lane::kBulkDisk, [step = std::exchange(scrub_step_, nullptr)]() mutable { step = nullptr; },
-        [] {});
-  }
+  CloseScrubbedFile(service_.runtime(), scrub_step_);
   is_due_ = false;
   interval_updates_ = service_.options().checkpoint_interval_updates * DrawPercent() / 100;
 }

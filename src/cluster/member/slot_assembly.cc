@@ -16,13 +16,12 @@ SlotAssembly::SlotAssembly(ServiceContext& service, SourceSpeedTable& source_spe
       callback_(std::move(callback)) {
   for (const Slot source : ListOverlappingSlots(slot, service.slot_count())) {
     const std::string name = GetSlotCheckpointName(service.placement(), source);
+    const std::string stem = fmt::format("{}.{:016x}", name, service.runtime().GetRandom());
     // With this suffix, the next start removes the copy after a crash.
-    sources_.push_back(
-        {source, name,
-         fmt::format("{}.{:016x}{}", name, service.runtime().GetRandom(), TemporaryFile::kSuffix),
-         CheckpointHeader(),
-         std::make_shared<SlotReplay>(service.runtime(),
-                                      GetCheckpointMarginBytes(service.options()))});
+    sources_.push_back({source, name, stem + std::string(TemporaryFile::kSuffix),
+                        CheckpointHeader(),
+                        std::make_shared<SlotReplay>(service.runtime(), stem,
+                                                     GetCheckpointMarginBytes(service.options()))});
   }
   DownloadSource(0);
 }
@@ -33,6 +32,7 @@ SlotAssembly::~SlotAssembly() {
       service_.runtime(), wire::INTERNAL,
       [&files = service_.runtime().GetFileSystem(), sources = std::move(sources_)] {
         for (const Source& source : sources) {
+          source.replay->RemoveFile();
           if (files.OpenFile(source.copy_name)) files.RemoveFile(source.copy_name);
         }
         return std::monostate();

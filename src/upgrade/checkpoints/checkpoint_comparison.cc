@@ -42,7 +42,7 @@ CheckpointComparison::CheckpointComparison(ServiceContext& service, SourceSpeedT
 
 void CheckpointComparison::ComputeDigest(const std::string& file_name,
                                          const Callback<uint64_t>& callback) {
-  const auto replay = std::make_shared<SlotReplay>(service_.runtime(), min_free_bytes_);
+  const auto replay = std::make_shared<SlotReplay>(service_.runtime(), name_, min_free_bytes_);
   const auto sum_links = [this, file_name, callback, replay](const Reader& reader,
                                                              const Result<std::monostate>& result) {
     if (!result) return callback(result.error());
