@@ -217,5 +217,28 @@ TEST(LabelServerTest, ABulkRunCanEndDuringALookup) {
   EXPECT_GT(reply_count, 10);
 }
 
+// Every round trip of the loader takes longer than the cluster needs for several epochs.
+TEST(SlotLoadLagTest, LoadEndsAlthoughEachRoundTripAddsMoreUpdatesThanAnEpochHas) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
+  config.options.max_epoch_updates = 1;
+  Scenario scenario(config);
+  scenario.GetMachine(kLoadingNode).Crash();
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.sender.node == kLoadingNode && envelope.message.cluster().has_label_request()
+               ? Verdict::kHold
+               : Verdict::kDeliver;
+  });
+  scenario.GetMachine(kLoadingNode).Start();
+  for (int round = 0; round < 100; ++round) {
+    scenario.CommitRandomRequests(3);
+    scenario.world().RunFor(50ms);
+    scenario.world().network().ReleaseHeldMessages();
+  }
+  EXPECT_EQ(scenario.monitor().GetServiceState(kLoadingNode, "shard"), "serving");
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.GetMachine(kLoadingNode - 1).Crash();
+  scenario.CheckAllLinks();
+}
+
 }  // namespace
 }  // namespace spantree::sim

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/topology/shard_lag.h"
+
 namespace spantree {
 namespace {
 
@@ -9,8 +11,6 @@ namespace {
 constexpr size_t kMaxPartitionCount = 4;
 // The slower replicas of a slot are normally this far behind.
 constexpr uint64_t kNormalEpochLag = 2;
-// A reply with this many updates is small, even if max_epoch_updates is smaller.
-constexpr uint64_t kMinUpdateLimit = 2000;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ bool ShardFeed::ExceedsUpdateLimit(const wire::WorkRequest& request) const {
     update_count += forest_.history.CountUpdates(version, forest_.view->GetVersion()) /
                     Slot(replica.slot()).count();
   }
-  return update_count > std::max(kNormalEpochLag * max_epoch_updates_, kMinUpdateLimit);
+  return update_count > std::max(kNormalEpochLag * max_epoch_updates_, kMinShardLagLimit);
 }
 
 bool ShardFeed::NeedsAdvance(const wire::WorkRequest::Slot& replica, bool is_eager) const {

@@ -3,6 +3,7 @@
 #include "cluster/codec/tour_codec.h"
 #include "cluster/member/progress_monitor.h"
 #include "cluster/topology/placement.h"
+#include "cluster/topology/shard_lag.h"
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
@@ -226,7 +227,8 @@ void SlotLoader::ReadLog() {
   const Version version = store_->version();
   replayed_version_ = version;
   if (version >= std::max(cell_history_version_, min_version_) &&
-      cell_version_ - version <= service_.options().max_epoch_updates) {
+      cell_version_ - version <=
+          std::max(service_.options().max_epoch_updates, kMinShardLagLimit)) {
     if (missing_tree_link_) {
       return RejectCheckpoint(fmt::format(
           "the checkpoint is empty, but the tree has link {} of this slot. Start a node that has "
