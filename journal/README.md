@@ -303,6 +303,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-free-pages-block-repair](bug-free-pages-block-repair.md): Free pages blocked a repair
 - [bug-frozen-connector-blocks-successor](bug-frozen-connector-blocks-successor.md): A frozen connector blocked its successor and other sources
 - [bug-frozen-primary-hangs-connector](bug-frozen-primary-hangs-connector.md): A primary that had stopped responding blocked the connector
+- [bug-full-cluster-cannot-split](bug-full-cluster-cannot-split.md): Added nodes may not end `memory_full` (open)
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
 - [bug-full-log-blocks-truncation](bug-full-log-blocks-truncation.md): A full log prevented the checkpoints and replacements that would free it
 - [bug-full-shard-refuses-batch](bug-full-shard-refuses-batch.md): A full shard node refused a default batch of deletes
@@ -498,6 +499,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-size-refusals-end-import](bug-size-refusals-end-import.md): Clients gave up on refusals for memory that they could have passed
 - [bug-skewed-puts-exceed-memory](bug-skewed-puts-exceed-memory.md): Puts of a few slots took those slots' nodes beyond their memory
 - [bug-slot-behind-small-history](bug-slot-behind-small-history.md): A slot reloaded without end behind a small history
+- [bug-slot-load-never-ends](bug-slot-load-never-ends.md): A slot's load never ended under steady writes
 - [bug-slot-replay-exceeds-memory](bug-slot-replay-exceeds-memory.md): A slot split replayed the log without a memory bound
 - [bug-slot-with-two-replicas](bug-slot-with-two-replicas.md): The log was truncated behind two copies of a slot
 - [bug-slow-clock-hides-commit](bug-slow-clock-hides-commit.md): A clock that is behind hides a commit after a forced recovery

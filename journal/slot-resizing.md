@@ -82,8 +82,7 @@ split their slots after the upgrade, merged them after six removals, and kept al
 ### Not done
 
 - No resize has run on separate machines, or beyond 30.6M links.
-- The updates between the versions of two source checkpoints are held in memory without a reservation of their own. They can include a slot's share of a bulk run.
-- A resize that is cancelled for another cause than memory has no backoff beyond the end of that cause.
+- The [replay's memory](bug-slot-replay-exceeds-memory.md) and the [backoff](bug-resize-cancelled-without-failure.md) were missing here, and came later.
 - With fewer than ten slots, adding a node and then removing another reloads all links twice.
 - A backup that overlaps the switch starts again if it needs a further source. No test forces that.
 - The refusal of an earlier release's backup was checked by hand with two releases, and has no test.

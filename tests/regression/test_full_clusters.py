@@ -26,10 +26,10 @@ def start_cluster(make_cluster, shard_limits, spare_limits=()):
     return cluster
 
 
-def put_links(cluster, max_link_count):
+def put_links(cluster, max_link_count, first_link_id=0):
     """Stops at the first memory_full error. Returns the number of acknowledged links."""
     generator = random.Random(1)
-    for first_id in range(0, max_link_count, BATCH_SIZE):
+    for first_id in range(first_link_id, max_link_count, BATCH_SIZE):
         body = b"".join(
             struct.pack("<BQqQQ", 0, link_id, ENCODED_COST, link_id % 999, generator.getrandbits(9))
             for link_id in range(first_id, first_id + BATCH_SIZE)
