@@ -51,7 +51,11 @@ void ForestService::HandleReportReply(const wire::ReportReply& reply) {
   } else if (is_outgrown_ && larger_node_state_ == LargerNodeState::kNone) {
     RecoverReplica();
   }
-  if (components_) components_->epochs.UpdateTopology();
+  if (!components_) return;
+  components_->epochs.UpdateTopology();
+  // Otherwise the last epochs stay for the watches, whatever their size.
+  if (reply.needs_free_memory() || is_memory_full_)
+    components_->replica.pipeline().TrimHistory(Version(reply.min_slot_version()));
 }
 
 void ForestService::StopReplica() {
@@ -262,6 +266,7 @@ void ForestService::FillReport(wire::ServiceReport& report) {
     checkpointer_->RecordProgress();
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;
+  is_memory_full_ = report.is_memory_full();
   LimitSiteCount(report);
   components_->replica.FillReport(report);
   components_->epochs.FillReport(report);

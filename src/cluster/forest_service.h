@@ -75,7 +75,8 @@ class ForestService : public Member {
   LargerNodeState larger_node_state_ = LargerNodeState::kNone;
   uint64_t serving_site_count_ = 0;    // From the last ReportReply.
   TimePoint serving_site_count_time_;  // When the report for that reply was sent.
-  bool is_outgrown_ = false;  // The replica is stopped for as long as a larger node serves.
+  bool is_outgrown_ = false;     // The replica is stopped for as long as a larger node serves.
+  bool is_memory_full_ = false;  // In the last report.
   std::unique_ptr<ForestRebuild> rebuild_;
   std::unique_ptr<Components> components_;
   Lifetime lifetime_;

@@ -158,7 +158,8 @@ std::optional<Error> MemoryReservation::TryGrowBeyondGuarantee(uint64_t added_by
                   "--memory-limit of {:.0f} MiB; give it more memory, or send a smaller "
                   "request",
                   ToMebibytes(byte_count), ToMebibytes(SubtractOrZero(byte_count, missing_bytes)),
-                  ToMebibytes(account_->limit_bytes()))};
+                  ToMebibytes(account_->limit_bytes())),
+      /*is_size_refusal=*/true};
 }
 
 // The guaranteed bytes go last, since they are the ones that a smaller reservation would have.

@@ -55,6 +55,20 @@ TEST(EpochHistoryTest, BacklogDisplacesAtMostOneThirdOfTheEpochs) {
   }
 }
 
+TEST(EpochHistoryTest, LastEpochsAreTrimmedOnlyAsFarAsTheSlotsHaveAppliedThem) {
+  EpochHistory history(*Forest().GetView(), {.history_bytes = 1000, .min_history_duration = {}});
+  std::shared_ptr<const ForestView> view;
+  for (uint64_t epoch = 1; epoch <= 3; ++epoch) {
+    history.AddUpdates({Version(epoch - 1), Version(epoch), std::string(2000, '\0')});
+    view = Forest::Build({}, Epoch(epoch), Version(epoch))->GetView();
+    history.AddEpoch(*view, EncodeEpoch(nullptr, {}), TimePoint());
+  }
+  for (const uint64_t slot_version : {0, 1, 2, 3}) {
+    history.TrimEpochs(*view, Version(slot_version), TimePoint());
+    EXPECT_EQ(history.first_version(), Version(std::max<uint64_t>(slot_version, 1)));
+  }
+}
+
 TEST(ShardFeedTest, LaggingReplicaReloadsIfItsSplicesExceed64Mebibytes) {
   constexpr uint64_t kEpochCount = 4;
   for (const auto& [splice_mebibytes, epoch_lag, must_reload] :

@@ -42,6 +42,14 @@ TEST_F(WriteQueueTest, LaterWriteDoesNotOvertakeAQueuedWrite) {
   EXPECT_EQ(cluster.WaitForResult(second).value(), MakeRange(121, 121));
 }
 
+TEST_F(WriteQueueTest, BacklogIsLimitedByTheMemoryOfTheForestNodes) {
+  cluster.GetService(leader).SetPutLimit({.max_backlog_update_count = 100});
+  EXPECT_TRUE(cluster.Write(MakeWrite(1, 150)));
+  EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1))), wire::OVERLOADED);
+  ASSERT_TRUE(cluster.CommitDelta(2, 210));
+  EXPECT_TRUE(cluster.Write(MakeWrite(1)));
+}
+
 TEST_F(WriteQueueTest, RetryOfAQueuedWriteGetsItsVersions) {
   const auto original = StartQueuedWrite(MakeSessionWrite(session, 1, 60));
   const auto retry = StartQueuedWrite(MakeSessionWrite(session, 1, 60));

@@ -142,6 +142,11 @@ void DeltaPipeline::PublishEpoch() {
   state_.history.AddEpoch(*state_.view, *std::move(pending.encoded), publication_time_);
 }
 
+void DeltaPipeline::TrimHistory(Version slot_version) {
+  state_.history.SetSpliceRetention(runtime_.GetTime() < retention_end_time_);
+  state_.history.TrimEpochs(*state_.view, slot_version, runtime_.GetTime());
+}
+
 void DeltaPipeline::StartNextDelta() {
   const Epoch epoch = state_.view->GetEpoch();
   if (!committed_deltas_.empty()) {

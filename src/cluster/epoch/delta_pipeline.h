@@ -50,6 +50,8 @@ class DeltaPipeline {
 
   // A slot is loading, so the history retains more splices for a while.
   void RetainSplices();
+  // See EpochHistory::TrimEpochs.
+  void TrimHistory(Version slot_version);
   // With `may_be_idle`, a forest without recent epochs is compacted further.
   void StartCompactionIfDue(bool may_be_idle);
   void FillReport(wire::ServiceReport& report) const;

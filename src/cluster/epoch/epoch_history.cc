@@ -116,11 +116,20 @@ void EpochHistory::AddEpoch(const ForestView& view, EncodedEpoch epoch, TimePoin
   epochs_.push_back(committed);
   committed_epochs_->AddEpoch(committed);
   byte_count_ += CountChangeBytes(encoded) + GetByteCount(entry);
+  TrimEpochs(view, /*slot_version=*/std::nullopt, now);
+}
+
+void EpochHistory::TrimEpochs(const ForestView& view, std::optional<Version> slot_version,
+                              TimePoint now) {
   const uint64_t max_bytes = GetMaxBytes(view.GetSummary().site_count);
   // The backlog of an overload can exceed max_bytes, just when shards and watches lag most.
   const uint64_t exempt_bytes = backlog_bytes_ - std::min(backlog_bytes_, max_bytes / 3);
   // Shards are normally one epoch behind, and the slower replicas of a slot two.
-  while (byte_count_ - exempt_bytes > max_bytes && epochs_.size() > 2) {
+  const auto can_drop_epoch = [&] {
+    return epochs_.size() > 2 ||
+           (!epochs_.empty() && slot_version >= epochs_.front()->GetVersion());
+  };
+  while (byte_count_ - exempt_bytes > max_bytes && can_drop_epoch()) {
     const bool is_recent = now - GetSpliceOfOldestEpoch().time < min_duration_;
     if (is_recent && byte_count_ - exempt_bytes <= max_recent_bytes_) break;
     DropOldestEpoch();

@@ -49,7 +49,10 @@ class EpochHistory {
   void AddUpdates(UpdateRecord record);
   // Records the epoch that led to `view`.
   void AddEpoch(const ForestView& view, EncodedEpoch epoch, TimePoint now);
-  // Whether later calls of AddEpoch retain the splices of dropped epochs.
+  // Drops the oldest epochs while the byte limit is exceeded. That includes the last two only if
+  // they end at or before `slot_version`, which all slots have applied. AddEpoch calls it.
+  void TrimEpochs(const ForestView& view, std::optional<Version> slot_version, TimePoint now);
+  // Whether later calls of TrimEpochs retain the splices of dropped epochs.
   void SetSpliceRetention(bool is_enabled) { retains_splices_ = is_enabled; }
 
   // Both bounds must be retained request boundaries.

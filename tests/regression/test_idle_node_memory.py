@@ -1,0 +1,32 @@
+"""An idle node releases the memory of its last epochs for the next large request."""
+
+import re
+
+from fault_cluster import wait_for_result
+from test_admission_limits import read_peak_mib
+from test_epoch_memory import REPRICE, Workload, encode_updates, start_cluster
+
+LIMIT_MIB = 640
+
+
+def test_large_writes_leave_the_memory_for_the_next_one(make_cluster):
+    cluster = start_cluster(make_cluster, [("log+forest+shard", LIMIT_MIB)])
+    workload = Workload(cluster, seed=1, site_count=400_000)
+    workload.store_graph("random", 600_000)
+    link_ids = workload.list_tree_ids()
+
+    def send_reprices(count, rank):
+        body = encode_updates(REPRICE, link_ids[:count], workload.draw_costs(count, rank))
+        return workload.send_request("/v1/updates", body)
+
+    def read_max_count():
+        message = send_reprices(len(link_ids), 1)["error"]["message"]
+        return int(re.search(r"memory for (\d+) at once", message)[1])
+
+    first_count = read_max_count()
+    update_count = first_count * 90 // 100
+    for rank in (3, 1, 3):
+        wait_for_result(lambda: "error" not in send_reprices(update_count, rank), "it is accepted")
+    # The log's cache may keep 3% of the limit.
+    wait_for_result(lambda: read_max_count() >= first_count * 93 // 100, "the memory is released")
+    assert read_peak_mib(cluster, 0) <= LIMIT_MIB
