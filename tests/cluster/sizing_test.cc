@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "cluster/topology/config.h"
+#include "cluster/topology/epoch_memory.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -24,6 +26,28 @@ TEST(SizingTest, AgreesWithTheMeasuredClusters) {
   // An import into an existing forest takes up to 190 bytes per site.
   EXPECT_GT(forest.memory_bytes * 9 / 10, uint64_t{40'000'000} * 190);
   EXPECT_LT(forest.memory_bytes, uint64_t{10} << 30);
+}
+
+TEST(SizingTest, SmallestForestNodeIsNotFullAndTakesABurst) {
+  constexpr uint64_t kOtherResidentBytes = 100 << 20;
+  for (uint64_t site_count = 1'000'000; site_count <= 25'000'000; site_count += 1'000'000) {
+    SCOPED_TRACE(site_count);
+    const NodeGroup forest =
+        SizeCluster({site_count, 2 * site_count, 2, uint64_t{64} << 30, 6}).back();
+    ASSERT_EQ(forest.roles, NodeRoles{.forest = true});
+    // The reserves beside the larger forest nodes, which also have the log role.
+    const uint64_t used_bytes =
+        kOtherResidentBytes + site_count * kMemoryBytesPerNewSite +
+        std::min(ClusterOptions().history_bytes, GetMaxHistoryBytes(forest.memory_bytes));
+    const EpochRole role{.has_forest = true, .slot_count = 3, .shard_node_count = 3};
+    const uint64_t put_bytes = ComputePendingPutBytes(role, UpdateCounts::MakeWorstCase(400'000));
+    EXPECT_LE(
+        used_bytes + GetEpochReserveBytes(role, forest.memory_bytes) + put_bytes,
+        forest.memory_bytes * 9 / 10 + std::max(kMaxRequestMemoryBytes, forest.memory_bytes / 20));
+    EXPECT_LE(
+        used_bytes + ComputeEpochBytes(role, {site_count}, UpdateCounts::MakeWorstCase(400'000)),
+        forest.memory_bytes);
+  }
 }
 
 TEST(SizingTest, NationalGraphFitsNodesOf32Gibibytes) {

@@ -13,8 +13,11 @@ namespace {
 
 constexpr uint64_t kProcessMemoryBytes = 256 << 20;
 constexpr uint64_t kLogMemoryBytes = 256 << 20;
-// With slack for the history, and for the queue of an import into an existing forest.
-constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerSite + 56;
+// The reserve beside a larger forest node, which most plans have, with slack for the history. It
+// also covers the queue of an import into an existing forest.
+constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerNewSite + 6;
+constexpr uint64_t kForestEpochReserveBytes =
+    GetEpochReserveBytes(ServiceKind::kForest, UINT64_MAX);
 // The checkpoint and its successor.
 constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;
 // Two of the longest checkpoint intervals, of 32 million updates each, and the reserve.
@@ -34,12 +37,24 @@ uint64_t ComputeBurstMemoryBytes(const SizingRequest& request, const EpochRole& 
   uint64_t byte_count = kProcessMemoryBytes +
                         ComputeEpochBytes(role, {request.site_count, slot_link_count},
                                           UpdateCounts::MakeWorstCase(kPlannedBurstUpdateCount));
-  if (role.has_forest) byte_count += request.site_count * kMemoryBytesPerSite;
+  if (role.has_forest) byte_count += request.site_count * kPeakMemoryBytesPerSite;
   if (role.replica_count > 0) {
     byte_count +=
         slot_link_count * (role.replica_count * kArrayBytesPerLink + kCompactionBytesPerLink);
   }
   return byte_count;
+}
+
+// The limit at which a node that uses or reserves `used_bytes` is not full, and admits the puts of
+// such a write. They may take kMaxRequestMemoryBytes above the threshold, or half of that margin.
+uint64_t ComputePutMemoryBytes(uint64_t used_bytes, const EpochRole& role) {
+  const double utilization = ClusterOptions().max_memory_utilization;
+  const double peak_bytes =
+      used_bytes +
+      ComputePendingPutBytes(role, UpdateCounts::MakeWorstCase(kPlannedBurstUpdateCount));
+  return std::max(used_bytes / utilization,
+                  std::min((peak_bytes - kMaxRequestMemoryBytes) / utilization,
+                           2 * peak_bytes / (1 + utilization)));
 }
 
 std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_count) {
@@ -59,19 +74,17 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
       const size_t replica_count = std::min(kReplicaCount + (has_spare ? 1 : 0), slot_count);
       const uint64_t used_bytes =
           kProcessMemoryBytes + roles.log * kLogMemoryBytes +
-          roles.forest * request.site_count * kPeakMemoryBytesPerSite +
+          roles.forest * (request.site_count * kPeakMemoryBytesPerSite + kForestEpochReserveBytes) +
           roles.shard * replica_count * slot_link_count * kMemoryBytesPerLink;
       const EpochRole role{roles.forest,       roles.shard * replica_count,
                            request.core_count, slot_count,
                            slot_count,         cell_count};
       const uint64_t burst_bytes =
           roles.log * kLogMemoryBytes + ComputeBurstMemoryBytes(request, role);
-      groups.push_back(
-          {roles, 0,
-           std::max<uint64_t>(used_bytes / ClusterOptions().max_memory_utilization, burst_bytes),
-           (roles.log ? kLogDiskBytes : LogOptions().min_free_disk_bytes) +
-               roles.forest * request.site_count * kDiskBytesPerSite +
-               roles.shard * (replica_count + 1) * slot_link_count * sizeof(Link)});
+      groups.push_back({roles, 0, std::max(ComputePutMemoryBytes(used_bytes, role), burst_bytes),
+                        (roles.log ? kLogDiskBytes : LogOptions().min_free_disk_bytes) +
+                            roles.forest * request.site_count * kDiskBytesPerSite +
+                            roles.shard * (replica_count + 1) * slot_link_count * sizeof(Link)});
     }
     ++groups.back().node_count;
   }
