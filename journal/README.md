@@ -343,6 +343,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
 - [bug-logged-urls-not-replaced](bug-logged-urls-not-replaced.md): A second change of the base port listed the previous URLs
 - [bug-lookups-block-member-change](bug-lookups-block-member-change.md): Frequent commands kept a dead log member from being replaced
+- [bug-lost-transaction-links-return](bug-lost-transaction-links-return.md): Links of lost transactions survived a restore or a recovery of the cluster
 - [bug-lost-transactions-keep-links](bug-lost-transactions-keep-links.md): A copy kept the links of transactions that the database had lost
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
 - [bug-mapped-link-ids-collide](bug-mapped-link-ids-collide.md): Links of two sources got one id

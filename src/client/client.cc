@@ -270,6 +270,8 @@ std::optional<Version> Client::GetVersionFloor() const { return transport_->vers
 
 std::optional<uint64_t> Client::GetFirstClusterId() const { return transport_->first_cluster_id(); }
 
+uint64_t Client::GetGenerationId() const { return transport_->generation_id(); }
+
 uint64_t Client::GetRetryCount() const { return transport_->retry_count(); }
 
 }  // namespace spantree

@@ -140,6 +140,8 @@ class Client {
   std::optional<Version> GetVersionFloor() const;
   // The first Spantree-Cluster-Id of any response, also of an error.
   std::optional<uint64_t> GetFirstClusterId() const;
+  // The Spantree-Generation-Id of the last successful call. Each recovery changes it.
+  uint64_t GetGenerationId() const;
   // The number of attempts that failed and were repeated.
   uint64_t GetRetryCount() const;
 

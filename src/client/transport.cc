@@ -296,7 +296,10 @@ bool Transport::RecordGeneration(const HttpResponse& response, std::string_view 
           ? ""
           : fmt::format("{}/{}", *response.cluster_id, response.generation_id);
   // The node has only checked that its generation continues `sent_generation`.
-  if (generation_ == sent_generation) generation_ = generation;
+  if (generation_ == sent_generation) {
+    generation_ = generation;
+    generation_id_ = response.generation_id;
+  }
   return generation_ == generation;
 }
 

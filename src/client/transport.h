@@ -85,6 +85,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   const ClientOptions& options() const { return options_; }
   std::optional<Version> version_floor() const { return floor_; }
   std::optional<uint64_t> first_cluster_id() const { return first_cluster_id_; }
+  uint64_t generation_id() const { return generation_id_; }
   uint64_t retry_count() const { return retry_count_; }
   bool is_closed() const { return is_closed_; }
 
@@ -141,6 +142,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   std::optional<uint64_t> first_cluster_id_;
   // The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.
   std::string generation_;
+  uint64_t generation_id_ = 0;  // Of `generation_`.
   uint64_t retry_count_ = 0;
   // Increases when the last responsive endpoint has been silent for the retry timeout.
   uint64_t silence_timeout_count_ = 0;

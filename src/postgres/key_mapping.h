@@ -32,6 +32,8 @@ class KeyMapping {
   // encoding, and an id is the hash of the UTF-8 text.
   void AssignIds(ChangeBatch& batch);
 
+  const IdRange& id_range() const { return id_range_; }
+
  private:
   void ConvertToUtf8(std::span<RowKey* const> keys);
   void RecordKeys(std::vector<std::string_view> keys);

@@ -16,6 +16,7 @@ ServiceWriter::ServiceWriter(const SyncOptions& options, const Connection& conne
   // The version of a restored cluster does not count the updates of its backup.
   if (next_offset_.cluster_id != service_.GetClusterId()) next_offset_.update_count = 0;
   next_offset_.cluster_id = service_.GetClusterId();
+  next_offset_.generation_id = service_.client.GetGenerationId();
 }
 
 void ServiceWriter::StartWrite(std::vector<Update> updates, uint64_t chunk_number, Lsn lsn,

@@ -17,7 +17,7 @@ class ServiceWriter {
   // during a copy. The server of `connection` and `schema_id` become a part of each offset.
   ServiceWriter(const SyncOptions& options, const Connection& connection, std::string schema_id);
 
-  // Replaces SyncOffset::link_ids, if a smaller range is known to contain all links of the source.
+  // Replaces SyncOffset::link_ids, with a range that is known to contain all links of the source.
   void SetLinkIdRange(const IdRange& link_ids) { next_offset_.link_ids = link_ids; }
   // Waits for the previous write first. `updates` may be empty.
   void StartWrite(std::vector<Update> updates, uint64_t chunk_number, Lsn lsn,
@@ -25,6 +25,7 @@ class ServiceWriter {
   void AwaitWrite();
 
   uint64_t GetClusterId() const { return next_offset_.cluster_id; }
+  uint64_t GetGenerationId() const { return next_offset_.generation_id; }
   // The service's offset once the pending write has succeeded. Empty if the source has none.
   const std::string& offset() const { return offset_; }
   // The service has acknowledged all transactions before it.

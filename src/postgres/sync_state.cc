@@ -36,14 +36,17 @@ constexpr const char* kSchemaDefinition = R"(
 // Release 0.2.0 has only kSchemaDefinition, and ignores these additions.
 // A copy writes to unlogged tables, because its slot retains all log that is written meanwhile.
 constexpr const char* kSchemaAdditions = R"(
-    ALTER TABLE {0}.state ADD owner_start_time_us bigint NOT NULL DEFAULT 0,
-      ADD timeline bigint NOT NULL DEFAULT 0, ADD cluster_id bigint NOT NULL DEFAULT 0;
-    CREATE UNLOGGED TABLE {0}.copy_outbox (PRIMARY KEY (chunk_number)) INHERITS ({0}.outbox);
-    CREATE UNLOGGED TABLE {0}.copied_ids (ids bigint[] NOT NULL);
+    ALTER TABLE {0}.state ADD IF NOT EXISTS owner_start_time_us bigint NOT NULL DEFAULT 0,
+      ADD IF NOT EXISTS timeline bigint NOT NULL DEFAULT 0,
+      ADD IF NOT EXISTS cluster_id bigint NOT NULL DEFAULT 0,
+      ADD fork_chunk_number bigint NOT NULL DEFAULT 0;
+    CREATE UNLOGGED TABLE IF NOT EXISTS {0}.copy_outbox (PRIMARY KEY (chunk_number))
+      INHERITS ({0}.outbox);
+    CREATE UNLOGGED TABLE IF NOT EXISTS {0}.copied_ids (ids bigint[] NOT NULL);
     ALTER TABLE {0}.copied_ids ALTER ids SET STORAGE EXTERNAL;
-    CREATE UNLOGGED TABLE {0}.exported_ids (LIKE {0}.copied_ids INCLUDING ALL);
-    CREATE TABLE {0}.unknown_links (id bigint PRIMARY KEY, is_lost boolean);
-    CREATE TABLE {0}.unresolved_tree_links (
+    CREATE UNLOGGED TABLE IF NOT EXISTS {0}.exported_ids (LIKE {0}.copied_ids INCLUDING ALL);
+    CREATE TABLE IF NOT EXISTS {0}.unknown_links (id bigint PRIMARY KEY, is_lost boolean);
+    CREATE TABLE IF NOT EXISTS {0}.unresolved_tree_links (
       id bigint PRIMARY KEY, tree oid NOT NULL, site_a bigint NOT NULL, site_b bigint NOT NULL))";
 
 // Only release 0.2.0 changes `owner` without `owner_start_time_us`. It holds SyncLock::kLinks then,
@@ -104,17 +107,19 @@ void AcquireSchemaCreationLock(Connection& connection, const std::string& schema
 
 // The connection must hold SyncLock::kLinks.
 void UpgradeSchema(Connection& connection, const std::string& schema) {
-  if (!connection.Execute("SELECT to_regclass($1)", {schema + ".copy_outbox"}).IsNull(0, 0)) return;
-  connection.Execute(fmt::format(kSchemaAdditions, schema));
+  const SqlRows columns = connection.Execute(
+      "SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = 'fork_chunk_number'",
+      {schema + ".state"});
+  if (columns.GetRowCount() == 0) connection.Execute(fmt::format(kSchemaAdditions, schema));
 }
 
 }  // namespace
 
 std::string SyncOffset::ToString() const {
-  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
+  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
                      FormatLsn(lsn), server.system_id, server.timeline, server.start_time_us,
                      cluster_id, update_count, link_ids.min, link_ids.max, write_number,
-                     address_hash);
+                     address_hash, generation_id);
 }
 
 std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
@@ -130,6 +135,7 @@ std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
       offset.cluster_id >> offset.update_count >> offset.link_ids.min >> offset.link_ids.max >>
       offset.write_number;
   if (input && !input.eof()) input >> offset.address_hash;
+  if (input && !input.eof()) input >> offset.generation_id;
   if (!input) return std::nullopt;
   return offset;
 }
@@ -172,9 +178,10 @@ std::optional<SyncState> FindState(Connection& connection, const std::string& sc
         base_offset,
         base_chunk_number, last_chunk_number, end_lsn, database_id, format_version,
         coalesce(addition.owner_start_time_us, 0), coalesce(addition.timeline, 0),
-        coalesce(addition.cluster_id, 0)
+        coalesce(addition.cluster_id, 0), coalesce(addition.fork_chunk_number, 0)
       FROM {}.state, json_to_record(to_json(state))
-        AS addition(owner_start_time_us bigint, timeline bigint, cluster_id bigint)
+        AS addition(owner_start_time_us bigint, timeline bigint, cluster_id bigint,
+                    fork_chunk_number bigint)
       WHERE format_version BETWEEN 1 AND {})",
                                                       schema, SyncState().format_version));
   if (rows.GetRowCount() != 1) {
@@ -195,7 +202,8 @@ std::optional<SyncState> FindState(Connection& connection, const std::string& sc
                    .base_offset = get_text(5),
                    .base_chunk_number = rows.GetInteger(0, 6),
                    .last_chunk_number = rows.GetInteger(0, 7),
-                   .end_lsn = ParseLsn(get_text(8))};
+                   .end_lsn = ParseLsn(get_text(8)),
+                   .fork_chunk_number = rows.GetInteger(0, 14)};
 }
 
 SyncState ReadState(Connection& connection, const std::string& schema) {

@@ -16,6 +16,9 @@ struct IdRange {
   int64_t max = INT64_MIN;
 
   void AddId(int64_t id) { *this = {std::min(min, id), std::max(max, id)}; }
+  void AddRange(const IdRange& other) {
+    *this = {std::min(min, other.min), std::max(max, other.max)};
+  }
   bool Contains(int64_t id) const { return min <= id && id <= max; }
   bool Overlaps(const IdRange& other) const {
     return std::max(min, other.min) <= std::min(max, other.max);
@@ -23,6 +26,8 @@ struct IdRange {
 
   friend bool operator==(const IdRange&, const IdRange&) = default;
 };
+
+inline constexpr IdRange kAllIds = {INT64_MIN, INT64_MAX};
 
 // The source offset that the service stores with each request.
 struct SyncOffset {
@@ -33,10 +38,11 @@ struct SyncOffset {
   // An offset of release 0.2.0 lacks the following fields, which then have these defaults.
   ServerIdentity server;  // `lsn` belongs to it.
   uint64_t cluster_id = 0;
-  uint64_t update_count = 0;  // At most the number that the source has stored in that cluster.
-  IdRange link_ids = {INT64_MIN, INT64_MAX};  // Contains every link that the source has put.
-  uint64_t write_number = 0;  // Makes the offset of a running connector change each second.
-  uint64_t address_hash = 0;  // Connection::HashConfiguredAddresses, or 0 if it is unknown.
+  uint64_t update_count = 0;   // At most the number that the source has stored in that cluster.
+  IdRange link_ids = kAllIds;  // Contains every link that the source has put.
+  uint64_t write_number = 0;   // Makes the offset of a running connector change each second.
+  uint64_t address_hash = 0;   // Connection::HashConfiguredAddresses, or 0 if it is unknown.
+  uint64_t generation_id = 0;  // Of that cluster.
 
   std::string ToString() const;
   // Returns nullopt for the offset of another kind of source.
@@ -66,6 +72,9 @@ struct SyncState {
   uint64_t base_chunk_number = 0;
   uint64_t last_chunk_number = 0;
   Lsn end_lsn;
+  // The last chunk before the last copy that has followed a failover or a restore of the database.
+  // An offset up to it may be of transactions that the database has lost. 0 without such a copy.
+  uint64_t fork_chunk_number = 0;
 
   // See GetMappedLinkIdRange.
   bool HasOwnLinkIdRange() const { return format_version >= 2; }

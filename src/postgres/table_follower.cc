@@ -113,11 +113,6 @@ void TableFollower::Run() {
   validator_.ValidateHistory(state_, writer_->offset(), progress_.has_followed);
   validator_.ValidateLinkIdRange(state_, ServiceClient(options_.client).ListSources());
   progress_.has_followed = true;
-  has_lost_transactions_ = HasLostTransactions(state_, writer_->offset());
-  const std::optional<SyncOffset> offset = SyncOffset::Parse(writer_->offset());
-  if (offset && offset->link_ids == SyncOffset().link_ids && !has_lost_transactions_) {
-    writer_->SetLinkIdRange(ReadRegisteredIdRange(connection_, schema_));
-  }
   connection_.Execute(
       "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots "
       "WHERE slot_name = $1",
@@ -138,6 +133,7 @@ void TableFollower::Run() {
     site_mapping_.emplace(connection_, options_, state_, KeyMapping::Subject::kSites);
   }
 
+  CompareHistories();
   const std::optional<std::string> copy_reason = TryResume();
   if (copy_reason && state_.copy_number > 0) LogRecovery(*copy_reason, "copying the table again");
   if (copy_reason) PrepareCopy();
@@ -163,9 +159,46 @@ void TableFollower::Run() {
   }
 }
 
+// The offset shows lost transactions only while the links match it, and until a copy reuses its
+// chunk number. A recovery may keep links that are newer than the offsets, and a restore brings
+// back an earlier offset, or the links and offsets of such a recovery.
+void TableFollower::CompareHistories() {
+  const std::optional<SyncOffset> stored_offset = SyncOffset::Parse(writer_->offset());
+  const SyncOffset offset = stored_offset.value_or(SyncOffset{.link_ids = {}});
+  const uint64_t cluster_id = offset.cluster_id != 0 ? offset.cluster_id : state_.cluster_id;
+  const bool is_offset_unreliable = cluster_id == 0 || cluster_id == writer_->GetClusterId()
+                                        ? offset.generation_id != writer_->GetGenerationId() &&
+                                              (stored_offset || state_.copy_number > 0)
+                                        : stored_offset.has_value();
+
+  const bool has_lost_transactions = HasLostTransactions(state_, writer_->offset());
+  const bool has_forked_since_copy =
+      has_lost_transactions ||
+      (state_.copy_number > 0 &&
+       (state_.database_id != ReadDatabaseId(connection_) || !IsOnFollowedTimeline()));
+  if (has_forked_since_copy) {
+    state_.fork_chunk_number = std::max(state_.last_chunk_number, offset.chunk_number);
+  }
+  const bool has_forked_since_offset =
+      (state_.fork_chunk_number > 0 && offset.chunk_number <= state_.fork_chunk_number) ||
+      (offset.server.timeline != 0 && offset.server.timeline != connection_.server().timeline);
+
+  if (is_offset_unreliable && has_forked_since_offset) {
+    lost_link_ids_ = link_mapping_ ? link_mapping_->id_range() : kAllIds;
+    lost_link_ids_->AddRange(offset.link_ids);
+  } else if (has_lost_transactions) {
+    lost_link_ids_ = offset.link_ids;
+  } else if (is_offset_unreliable || offset.link_ids == kAllIds) {
+    writer_->SetLinkIdRange(ReadRegisteredIdRange(connection_, schema_));
+  }
+}
+
 std::optional<std::string> TableFollower::TryResume() {
-  if (has_lost_transactions_)
+  if (HasLostTransactions(state_, writer_->offset()))
     return "the database has lost transactions that the service has stored";
+  if (lost_link_ids_)
+    return "both the cluster and the database have been restored, recovered or failed over since "
+           "the offset was stored";
   if (options_.forces_copy) return "--recopy is set";
   if (progress_.copy_reason) return progress_.copy_reason;
   if (state_.fingerprint.empty()) return "the last copy was interrupted";
@@ -299,9 +332,10 @@ void TableFollower::CopyTable() {
   reader.Execute("COMMIT");
   reader.Close();
   if (const auto problem = FindSlotProblem(lsn)) throw TransientError(*problem);
-  if (has_lost_transactions_) {
+  if (lost_link_ids_) {
     registry_->RemoveUnsentRows();
-    RecordLostLinks(connection_, options_, SyncOffset::Parse(writer_->offset()).value());
+    RecordLostLinks(connection_, options_, *lost_link_ids_);
+    writer_->SetLinkIdRange(ReadRegisteredIdRange(connection_, schema_));
   }
   outbox_->Begin();
   registry_->FinishCopy();
@@ -311,8 +345,9 @@ void TableFollower::CopyTable() {
   connection_.Execute(
       fmt::format(
           "UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3 || ' 2', "
-          "copy_number = copy_number + 1, timeline = {}, cluster_id = {}",
-          schema_, connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId())),
+          "copy_number = copy_number + 1, timeline = {}, cluster_id = {}, fork_chunk_number = {}",
+          schema_, connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId()),
+          state_.fork_chunk_number),
       {ReadDatabaseId(connection_), FormatConfiguration(table_), state_.fingerprint});
   outbox_->Commit(lsn);
   options_.forces_copy = false;

@@ -32,6 +32,8 @@ class TableFollower {
   [[noreturn]] void Run();
 
  private:
+  // Sets `lost_link_ids_`, and the `fork_chunk_number` that the next copy stores.
+  void CompareHistories();
   // Completes the last transaction. Returns why the stream cannot continue after it, if it cannot.
   std::optional<std::string> TryResume();
   std::optional<std::string> FindSlotProblem(Lsn lsn);
@@ -58,7 +60,8 @@ class TableFollower {
   SourceValidator validator_;
   SyncState state_;
   std::optional<ServiceWriter> writer_;
-  bool has_lost_transactions_ = false;
+  // Set if links of lost transactions may exist. It contains their ids.
+  std::optional<IdRange> lost_link_ids_;
   std::optional<Outbox> outbox_;
   std::optional<LinkRegistry> registry_;
   std::optional<KeyMapping> link_mapping_;

@@ -3,11 +3,13 @@
 import itertools
 import os
 import random
+import shutil
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from cluster_processes import TIMEOUT_S, wait_until
@@ -259,6 +261,99 @@ def test_operator_decides_about_links_that_another_writer_may_have_put(replicate
     assert sorted(row["id"] for row in rows) == ["55", "60", "61"]
     sync.start_connector("--recopy").wait_for_log("following")
     assert sync.export_links() == {**other_links, **sync.read_table_links(sync.rows_query)}
+
+
+def restore_cluster(sync, backup_directory):
+    sync.cluster.stop()
+    shutil.rmtree(sync.cluster.directory)
+    sync.cluster.start()
+    sync.cluster.run_json_command("restore", backup_directory)
+
+
+def check_link_is_listed_and_deleted(sync, link_id):
+    assert "spantree_postgres.unknown_links" in sync.start_connector("--recopy").wait_for_error()
+    sql = "UPDATE spantree_postgres.unknown_links SET is_lost = true RETURNING id"
+    assert sync.execute_sql(sql) == [{"id": str(link_id)}]
+    sync.start_connector("--recopy").wait_for_log("following")
+    assert sync.export_links() == sync.read_table_links(sync.rows_query)
+
+
+def test_restored_link_of_a_lost_transaction_is_found(replicated, tmp_path):
+    """The lost transactions also delete the link, so the copy after the failover cannot see it."""
+    sync = replicated.sync
+    connector = start_following(replicated)
+    with replicated.pause_replication():
+        sync.execute_sql(format_insert(60, 60))
+        sync.wait_for_slot()
+        sync.cluster.run_json_command("backup", tmp_path / "backup")
+        sync.execute_sql("DELETE FROM links WHERE link_id = 60")
+        sync.wait_for_slot()
+        replicated.fail_over()
+    replicated.verify_state()
+    connector.kill()
+    restore_cluster(sync, tmp_path / "backup")
+    check_link_is_listed_and_deleted(sync, 60)
+
+
+def test_restore_after_a_lossless_failover_needs_no_decision_about_another_connector(
+    replicated, tmp_path
+):
+    sync = replicated.sync
+    sync.execute_sql(
+        INTEGER_TABLE.replace("links", "other") + "INSERT INTO other VALUES (70, 1, 2, 3)"
+    )
+    other_connector = sync.start_connector(source="other", table="other", tree_table="")
+    other_connector.wait_for_log("following")
+    other_connector.kill()
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+    connector = sync.start_connector()
+    connector.wait_for_log("following")
+    sync.cluster.run_json_command("backup", tmp_path / "backup")
+    sync.execute_sql("DELETE FROM links WHERE link_id = 1")
+    replicated.wait_for_standby()
+    connector.kill()
+    replicated.switch_over()
+    restore_cluster(sync, tmp_path / "backup")
+    sync.start_connector().wait_for_log("following")
+    assert sync.export_links() == sync.read_table_links("TABLE links UNION ALL TABLE other")
+
+
+@pytest.mark.parametrize("sync", [(1, "--checkpoint-interval", "0.5")], indirect=True)
+@pytest.mark.parametrize("catalog", ["outdated", "outdated-and-restored", "unreadable"])
+def test_lost_link_that_is_newer_than_the_recovered_offset_is_found(replicated, tmp_path, catalog):
+    sync = replicated.sync
+    log_directory = Path(sync.cluster.nodes[0]["data_dir"], "log")
+
+    def stop_node_after_checkpoint():
+        version = str(sync.read_version())
+        wait_until(
+            lambda: str(sync.cluster.client.fetch_json("/v1/status")["truncated_version"])
+            == version
+            and (log_directory / "snapshot").exists(),
+            f"the log is truncated at version {version}",
+        )
+        sync.cluster.kill_node(0)
+
+    connector = start_following(replicated)
+    stop_node_after_checkpoint()
+    shutil.copytree(log_directory, tmp_path / "outdated_log")
+    sync.cluster.restart_node(0)
+    with replicated.pause_replication():
+        sync.execute_sql(format_insert(60, 60))
+        sync.wait_for_slot()
+        connector.kill()
+        stop_node_after_checkpoint()
+        replicated.fail_over()
+    if catalog == "unreadable":
+        (log_directory / "snapshot").write_bytes(b"damaged")
+    else:
+        shutil.rmtree(log_directory)
+        (tmp_path / "outdated_log").rename(log_directory)
+    sync.cluster.recover_nodes([0])
+    if catalog == "outdated-and-restored":
+        sync.cluster.run_json_command("backup", tmp_path / "backup")
+        restore_cluster(sync, tmp_path / "backup")
+    check_link_is_listed_and_deleted(sync, 60)
 
 
 def test_connector_continues_if_a_failover_loses_its_start(replicated):

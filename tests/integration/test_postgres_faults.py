@@ -263,7 +263,11 @@ def partition_connector(sync, stop_marker):
 
 @pytest.mark.parametrize(
     "stop_marker",
-    ["CREATE TABLE spantree_postgres.state", "Irvine", "UPDATE public.tree_version SET version = 1"],
+    [
+        "CREATE TABLE spantree_postgres.state",
+        "Irvine",
+        "UPDATE public.tree_version SET version = 1",
+    ],
     ids=["schema-creation", "site-key-insertion", "tree-transaction"],
 )
 def test_partitioned_connector_blocks_neither_its_successor_nor_another_source(sync, stop_marker):
