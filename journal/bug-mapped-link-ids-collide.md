@@ -33,9 +33,17 @@ with 500,000 UUID links and 50,000 sites each, in alternating runs on an overloa
 
 Concurrent copies record their site keys one batch at a time. The first version of the lock let [a frozen connector block the others](bug-frozen-connector-blocks-successor.md).
 
-**Still open** between databases or roles, as the expected failures of that test show, and for ids that have already collided, or that a running 0.2.0 assigns. Such sources share only the cluster. Neither option below was built.
+**Still open** between databases or roles, as the expected failures of that test show, and for ids that have already collided, or that a running 0.2.0 assigns. Such sources share only the cluster. The first option below was built for link keys, and then reverted.
 
 | Option | Why it fails |
 |---|---|
 | Ask the cluster whether a new key's id is in use | It stores neither a key nor a writer. For a site, use by an equal key is the normal case. For a link, it may be the source's own, after lost transactions or a new setup, and a second id would duplicate it. A link with a NULL cost is not there at all. |
 | Register the keys in the cluster | It needs a replicated table of every key, whereas the catalog of site names holds 250,000. That is a new feature and a new log format. |
+| Give each database its own range of site ids | Equal keys of two sources would be two sites, which is a wrong tree every time. |
+| Give new sources link ranges below 3 × 2^61 | It would work between a new source and one of 0.2.0, but not for sites or two sources of 0.2.0. It breaks the documented range, on which other writers may rely. |
+
+**The attempt** is the commit "Try the cluster as the arbiter of new link ids". After a source's copy, each batch of new link keys asked the cluster for their ids if another source's
+range overlapped, and a key whose id was in use was hashed again. `test_link_keys_of_two_earlier_sources_get_different_ids` then passed with two databases.
+But `test_link_that_a_removed_connector_has_left_keeps_its_id_beside_an_earlier_source` failed: after a connector was set up again and its table was reloaded, the link existed twice.
+That happens for every such key, whereas a collision needs hundreds of millions. Comparing the sites would not help, since that row's sites had changed.
+A fix needs a claim of each id that names its key, stored in the shards and set only if absent. That is a new kind of record in the log, the checkpoints and the backups.

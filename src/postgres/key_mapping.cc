@@ -8,6 +8,7 @@
 
 #include "format/fields.h"
 #include "graph/check.h"
+#include "postgres/service_client.h"
 
 namespace spantree::postgres {
 namespace {
@@ -60,7 +61,6 @@ IdRange GetMappedLinkIdRange(std::string_view name) {
 KeyMapping::KeyMapping(const Connection& sibling, const SyncOptions& options,
                        const SyncState& state, Subject subject)
     : connection_(sibling.OpenSibling()),
-      source_(options.source),
       subject_(subject),
       table_name_(subject == Subject::kLinks ? "link_keys" : "site_keys"),
       table_(options.GetObjectName() + '.' + table_name_),
@@ -161,10 +161,7 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
         fmt::format("SELECT unnest({}::bigint[]) AS id, unnest({}::text[]) AS key",
                     QuoteLiteral(id_array.Finish()), QuoteLiteral(key_array.Finish()));
     std::optional<uint64_t> inserted_count;
-    const std::string unused_query =
-        fmt::format("SELECT * FROM ({}) AS keys WHERE id <> ALL ({}::bigint[])", batch_query,
-                    QuoteLiteral(FindUsedLinkIds(entries)));
-    while (!inserted_count) inserted_count = InsertKeys(unused_query, rehash_count > 0);
+    while (!inserted_count) inserted_count = InsertKeys(batch_query, rehash_count > 0);
     if (inserted_count == entries.size()) return;
     const SqlRows collisions =
         connection_.Execute(fmt::format(R"(
@@ -175,31 +172,6 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
       keys.push_back(entries.at(collisions.GetInteger(row, 0)).second);
     }
   }
-}
-
-std::string KeyMapping::FindUsedLinkIds(
-    std::span<const std::pair<uint64_t, std::string_view>> entries) {
-  const auto has_overlapping_range = [&](const SourceState& source) {
-    const std::optional<SyncOffset> offset = SyncOffset::Parse(source.offset.value_or(""));
-    return source.name != source_ && offset && offset->link_ids.Overlaps(id_range_);
-  };
-  if (!service_ || std::ranges::none_of(service_->ListSources(), has_overlapping_range))
-    return "{}";
-  SqlArray ids;
-  for (size_t first = 0; first < entries.size(); first += kMaxLinksPerQuery) {
-    LinksQuery query;
-    for (const auto& entry :
-         entries.subspan(first, std::min(kMaxLinksPerQuery, entries.size() - first))) {
-      query.link_ids.emplace_back(entry.first);
-    }
-    const auto answer = service_->Await<boost::json::value>(
-        [&](const auto& callback) { service_->client.AnswerAnalysis(query, callback); });
-    for (size_t index = 0; index < query.link_ids.size(); ++index) {
-      if (!answer.at("results").at(index).at("link").is_null())
-        ids.AddId(query.link_ids[index].value);
-    }
-  }
-  return ids.Finish();
 }
 
 // The lock orders the insertions of all sources, except between those with ranges of their own. One

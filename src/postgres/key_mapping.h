@@ -8,7 +8,6 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "postgres/connection.h"
-#include "postgres/service_client.h"
 #include "postgres/source_table.h"
 #include "postgres/sync_state.h"
 
@@ -33,7 +32,6 @@ class KeyMapping {
   // encoding, and an id is the hash of the UTF-8 text.
   void AssignIds(ChangeBatch& batch);
 
-  void EnableArbitration(const SyncOptions& options) { service_.emplace(options.client); }
   const IdRange& id_range() const { return id_range_; }
 
  private:
@@ -48,13 +46,7 @@ class KeyMapping {
   // Returns false if the key was in the cache.
   bool AddToCache(std::string_view key);
 
-  // The ids among `entries` that links of the service have, if another source may use them.
-  std::string FindUsedLinkIds(std::span<const std::pair<uint64_t, std::string_view>> entries);
-
   Connection connection_;
-  std::string source_;
-  // Absent during a first copy, which may follow the removal of a connector with the same ids.
-  std::optional<ServiceClient> service_;
   Subject subject_;
   std::string table_name_;  // The same in the schemas of all sources.
   std::string table_;

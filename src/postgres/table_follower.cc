@@ -140,7 +140,6 @@ void TableFollower::Run() {
   registry_.emplace(connection_, schema_, table_, state_.copy_number, *outbox_);
   try {
     if (copy_reason) CopyTable();
-    if (link_mapping_) link_mapping_->EnableArbitration(options_);
     FollowChanges();
   } catch (const TransientError&) {
     throw;

@@ -133,3 +133,20 @@ def test_connector_continues_if_another_schema_is_dropped_during_its_lookup(sync
         wait_for_lock("NOT granted")
         print("COMMIT;", file=session.stdin, flush=True)
     assert len(wait_for_links(sync, 1)) == 1
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE_BINARY.exists(), reason="release 0.2.0 is not built")
+def test_link_that_a_removed_connector_has_left_keeps_its_id_beside_an_earlier_source(sync):
+    """The cluster has that id, but it is no collision."""
+    columns = "link_id text PRIMARY KEY, site_a int, site_b int, cost int"
+    for sync.binary, name in (PREVIOUS_RELEASE_BINARY, "north"), (BINARY, "postgres"):
+        sync.execute_sql(
+            f"CREATE TABLE {name} ({columns}); INSERT INTO {name} VALUES ('A1', 1, 2, 3)"
+        )
+        start_source(sync, name, "postgres")
+    link_ids = wait_for_links(sync, 2).keys()
+    sync.remove_connector()
+    sync.execute_sql("TRUNCATE postgres")
+    start_source(sync, "postgres", "postgres")
+    sync.execute_sql("INSERT INTO postgres VALUES ('A1', 1, 4, 5)")
+    assert wait_for_links(sync, 3).keys() == link_ids
