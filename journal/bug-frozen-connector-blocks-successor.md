@@ -9,4 +9,4 @@
 | Not chosen | Ending the predecessor's key session at a takeover: other sources would still wait until a successor starts. |
 | Unchanged | A frozen connector's open transaction delays another source's copy, like any transaction of the server, until its successor starts. |
 | Test | `test_partitioned_connector_blocks_neither_its_successor_nor_another_source` has causes 1 to 3. |
-| Cost | The keys are now in the statement's text, so the server's log has them if that statement fails. A batch takes two round trips fewer. |
+| Cost | The keys are now in the statement's text, so the server's log has them if that statement fails. A batch takes two round trips fewer. The first copy of 500,000 UUID links took 8.1, 7.9 and 7.2 s before, and 8.3, 7.4 and 7.2 s after, in alternating runs on a loaded machine. |
