@@ -241,6 +241,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back
 - [bug-crash-after-move-needs-second-force](bug-crash-after-move-needs-second-force.md): A crash after a move needs a second forced recovery
 - [bug-crash-loop-holds-log](bug-crash-loop-holds-log.md): A node in a crash loop was never replaced, and blocked the truncation of the log
+- [bug-crash-loop-outlasts-elections](bug-crash-loop-outlasts-elections.md): A log member in a crash loop was never replaced, and an election reset the count of boots
 - [bug-crash-while-keeping-checkpoint](bug-crash-while-keeping-checkpoint.md): A crash while a checkpoint was kept left its slot unloadable
 - [bug-damage-before-first-election](bug-damage-before-first-election.md): A new cluster never elected a leader after damage to one member's `log/end`
 - [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows

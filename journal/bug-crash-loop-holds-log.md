@@ -23,8 +23,7 @@ waited between two bulk runs for as long as the node restarted (`BulkRunTest.Nex
 would add I/O and memory to each ordinary restart.
 
 **Limits.** A node that serves, but crashes in each checkpoint, causes `disk_full` for a timeout before it is replaced.
-The count is soft state, so after an election the replicas move back for one more timeout. The node's log member is not replaced
-while it answers in each boot; it does not block the truncation, and the node can be removed.
+Two further limits [were fixed later](bug-crash-loop-outlasts-elections.md).
 
 **Tests.** `RepeatedRestartTest` in the simulator, and `RestartMonitorTest`.
 

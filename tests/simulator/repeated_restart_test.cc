@@ -87,6 +87,24 @@ TEST_F(RepeatedRestartTest, NewNodeThatNeverLoadsIsReplaced) {
   ExpectReplacementAndReturn(scenario.AddNode(NodeRoles{.shard = true}), "shard");
 }
 
+TEST_F(RepeatedRestartTest, BootsAreCountedAcrossLeaders) {
+  BlockLoads(kShard);
+  const auto restart_under_changing_leaders = [&] {
+    for (int round = 0; round < 5; ++round) {
+      const NodeId leader = scenario.monitor().status().leader;
+      scenario.GetMachine(leader).Pause();
+      scenario.world().RunFor(1s);
+      scenario.GetMachine(leader).Resume();
+      RestartNode(kShard, 2);
+    }
+  };
+  restart_under_changing_leaders();
+  EXPECT_EQ(scenario.monitor().GetServiceState(kShard, "shard"), "replaced");
+  const uint64_t revision = GetRevision();
+  restart_under_changing_leaders();
+  EXPECT_EQ(GetRevision(), revision);
+}
+
 TEST_F(RepeatedRestartTest, ReplicaThatServesBetweenRestartsIsKeptWhileTheLogHasSpace) {
   const uint64_t revision = GetRevision();
   scenario.GetMachine(kForest).Crash();
@@ -115,8 +133,7 @@ TEST_F(RepeatedRestartTest, RollingRestartsAndPowerLossesReplaceNothing) {
   const uint64_t revision = GetRevision();
   const NodeId node_count = scenario.cluster().GetNodeCount();
   for (int round = 0; round < 5; ++round) {
-    // The log members keep running, because a new leader would count the boots from 0.
-    for (NodeId node = 3; node < node_count; ++node) {
+    for (NodeId node = 0; node < node_count; ++node) {
       scenario.CommitRandomRequests(1);
       RestartNode(node, 1);
     }
@@ -129,6 +146,54 @@ TEST_F(RepeatedRestartTest, RollingRestartsAndPowerLossesReplaceNothing) {
   }
   EXPECT_EQ(GetRevision(), revision);
   scenario.CheckAllLinks();
+}
+
+class RestartingLogMemberTest : public testing::Test {
+ protected:
+  static ClusterConfig MakeAutomaticConfig() {
+    ClusterConfig config = SetLogMemberCount(MakeScenarioConfig(ChooseRoles(5)), 3);
+    config.has_fixed_roles = false;
+    config.keeps_resume_tokens = true;
+    config.options.replacement_timeout = kReplacementTimeout;
+    return config;
+  }
+
+  RestartingLogMemberTest() { scenario.WaitUntilSettled(); }
+
+  void RestartNodes(const std::vector<NodeId>& nodes, int restart_count) {
+    for (int count = 0; count < restart_count; ++count) {
+      for (const NodeId node : nodes) {
+        scenario.GetMachine(node).Crash();
+        scenario.GetMachine(node).Start();
+        scenario.world().RunFor(kReplacementTimeout / 4 / nodes.size());
+      }
+    }
+  }
+
+  std::vector<NodeId> GetMembers() { return GetLogMembers(scenario.cluster().GetPlacement()); }
+
+  Scenario scenario{MakeAutomaticConfig()};
+};
+
+TEST_F(RestartingLogMemberTest, MemberIsReplacedAlthoughItAnswersInEachBoot) {
+  const NodeId node = scenario.monitor().status().leader;
+  RestartNodes({node}, 4);
+  EXPECT_EQ(std::ranges::count(GetMembers(), node), 1);
+  RestartNodes({node}, 6);
+  const std::vector<NodeId> members = GetMembers();
+  EXPECT_EQ(std::ranges::count(members, node), 0);
+  EXPECT_EQ(members.size(), 3);
+  RestartNodes({node}, 10);
+  EXPECT_EQ(GetMembers(), members);
+  scenario.WaitUntilHealthy();
+  scenario.CheckAllLinks();
+}
+
+TEST_F(RestartingLogMemberTest, NoMemberIsReplacedIfAMajorityRestarts) {
+  const std::vector<NodeId> members = GetMembers();
+  RestartNodes(members, 12);
+  scenario.world().RunFor(2 * kReplacementTimeout);
+  EXPECT_EQ(GetMembers(), members);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace spantree::sim {
 namespace {
 
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr Duration kReplacementTimeout = 12s;
 
@@ -97,6 +97,17 @@ TEST_F(StalledReplicaTest, SlotMovesBackOnlyOnceItsSyncsSucceed) {
 TEST_F(StalledReplicaTest, SlotThatStaysBehindIsReplaced) {
   CutOffFromForests(kShard);
   ExpectReplacementAndReturn(kShard, "shard");
+}
+
+TEST_F(StalledReplicaTest, ForestThatIsSlowerThanTheLogIsReplaced) {
+  scenario.GetMachine(kForest).SetComputationCost(Computation::kTreeChange, 100ms);
+  for (const Duration end_time = scenario.world().GetTime() + 5 * kReplacementTimeout;
+       scenario.monitor().GetServiceState(kForest, "forest") != "replaced";) {
+    ASSERT_LT(scenario.world().GetTime(), end_time);
+    scenario.CommitRandomRequests(1);
+    scenario.world().RunFor(50ms);
+  }
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
 }
 
 TEST_F(StalledReplicaTest, SlotThatCannotLoadIsReplaced) {

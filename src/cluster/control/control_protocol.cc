@@ -323,12 +323,16 @@ void ControlProtocol::PublishOutages() {
     if (!reports_.IsHealthy(state)) outages[address] = context_.now - state.healthy_time;
   }
   // Without memory pressure the estimates fit, so the next leader needs no proven capacities.
+  const bool needs_capacities =
+      !outages.empty() || !full_services.empty() || reports_.HasMemoryPressure();
   std::optional<wire::Message> notice =
-      outages_.PublishOutages(reports_.stamp().term(), std::move(outages), std::move(full_services),
-                              /*is_notice_required=*/reports_.HasMemoryPressure());
+      outages_.PublishOutages(reports_.stamp().term(), std::move(outages),
+                              reports_.EncodeRestarts(), std::move(full_services),
+                              /*is_notice_required=*/needs_capacities);
   intervals_without_notice_ = 0;
   reports_.capacities().ExpireNotice();
-  if (notice) reports_.capacities().FillNotice(*notice->mutable_cluster()->mutable_outage_notice());
+  if (needs_capacities)
+    reports_.capacities().FillNotice(*notice->mutable_cluster()->mutable_outage_notice());
   ApplyOutages();
   if (!notice) return;
   for (const NodeId node : ListLogMembers(context_.members)) {

@@ -11,8 +11,9 @@ void EncodeOutage(Address service, Duration duration, wire::OutageNotice::Outage
   outage.set_duration_us(duration.count());
 }
 
-Address DecodeService(const wire::OutageNotice::Outage& outage) {
-  return {outage.node(), static_cast<ServiceKind>(outage.service())};
+template <class Entry>
+Address DecodeService(const Entry& entry) {
+  return {entry.node(), static_cast<ServiceKind>(entry.service())};
 }
 
 }  // namespace
@@ -22,11 +23,18 @@ Duration OutageTable::GetDuration(Address service) const {
   return entry == outages_.end() ? Duration(0) : entry->second;
 }
 
+RestartMonitor OutageTable::CreateRestartMonitor(Address service, TimePoint now) const {
+  const auto entry = restarts_.find(service);
+  return entry == restarts_.end() ? RestartMonitor() : RestartMonitor(entry->second, now);
+}
+
 std::optional<wire::Message> OutageTable::PublishOutages(uint64_t term, Outages outages,
+                                                         Restarts restarts,
                                                          std::set<Address> full_services,
                                                          bool is_notice_required) {
   const bool was_empty = IsEmpty();
   outages_ = std::move(outages);
+  restarts_ = std::move(restarts);
   full_services_ = std::move(full_services);
   if (was_empty && IsEmpty() && !is_notice_required) return std::nullopt;
   wire::Message message;
@@ -37,6 +45,7 @@ std::optional<wire::Message> OutageTable::PublishOutages(uint64_t term, Outages 
   }
   for (const Address service : full_services_)
     EncodeOutage(service, {}, *notice.add_full_services());
+  for (const auto& [service, state] : restarts_) *notice.add_restarts() = state;
   return message;
 }
 
@@ -45,6 +54,7 @@ void OutageTable::HandleNotice(const wire::OutageNotice& notice) {
   for (const wire::OutageNotice::Outage& outage : notice.outages()) {
     outages_[DecodeService(outage)] = Duration(outage.duration_us());
   }
+  for (const auto& state : notice.restarts()) restarts_[DecodeService(state)] = state;
   for (const auto& service : notice.full_services()) full_services_.insert(DecodeService(service));
 }
 

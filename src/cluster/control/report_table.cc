@@ -6,6 +6,7 @@
 #include "cluster/member/reports.h"
 #include "cluster/topology/sizing.h"
 #include "graph/check.h"
+#include "io/supported_protocols.h"
 
 namespace spantree {
 namespace {
@@ -46,6 +47,7 @@ void ReportTable::StartTerm(uint64_t term) {
   stamp_.set_term(term);
   placement_.reset();
   services_.clear();
+  node_restarts_.clear();
   batch_times_.clear();
   node_report_times_.clear();
   superseded_times_.clear();
@@ -66,15 +68,20 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   }
   std::erase_if(services_,
                 [&](const auto& entry) { return !IsServiceActive(*placement, entry.first); });
+  std::erase_if(node_restarts_,
+                [&](const auto& entry) { return !FindNode(*placement, entry.first); });
+  const TimePoint now = context_.now;
   for (const wire::NodeInfo& node : placement->nodes()) {
+    node_restarts_.try_emplace(
+        node.id(), outages_.CreateRestartMonitor({node.id(), ServiceKind::kGateway}, now));
     for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
       if (!IsServiceActive(*placement, {node.id(), kind})) continue;
-      const TimePoint now = context_.now;
       services_.try_emplace(
           {node.id(), kind},
           ServiceState{.healthy_time = now - outages_.GetDuration({node.id(), kind}),
                        .start_time = now,
-                       .progress_time = now});
+                       .progress_time = now,
+                       .restarts = outages_.CreateRestartMonitor({node.id(), kind}, now)});
     }
   }
   // The lookups by the address of an assigned replica rely on this.
@@ -103,6 +110,10 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
       if (report.has_storage_failure()) failed_gateways_.insert(report.node());
       if (report.free_disk_bytes() > 0) {
         unreserved_disk_bytes_[report.node()] = report.free_disk_bytes();
+      }
+      if (const auto restarts = node_restarts_.find(report.node());
+          restarts != node_restarts_.end()) {
+        restarts->second.RecordReport(report, now, context_.options, needs_truncation);
       }
     }
     const auto entry = services_.find({report.node(), service});
@@ -301,6 +312,30 @@ bool ReportTable::IsFirstReportInTransit(const ServiceState& state) const {
 bool ReportTable::HasTimedOut(const ServiceState& state, Duration timeout) const {
   if (!state.report_time) timeout = std::max(timeout, GetReportTimeout());
   return !IsFirstReportInTransit(state) && context_.now - state.healthy_time > timeout;
+}
+
+bool ReportTable::IsNodeInCrashLoop(NodeId node) const {
+  const auto entry = node_restarts_.find(node);
+  if (entry == node_restarts_.end() || !entry->second.is_in_crash_loop()) return false;
+  const auto& voters = context_.members.voters();
+  const auto stable_count = std::ranges::count_if(voters, [&](NodeId voter) {
+    const auto peer = node_restarts_.find(voter);
+    return peer != node_restarts_.end() && !peer->second.has_restarted_repeatedly() &&
+           entry->second.HasBootedSinceRecoveryOf(peer->second);
+  });
+  return 2 * stable_count > voters.size();
+}
+
+OutageTable::Restarts ReportTable::EncodeRestarts() const {
+  OutageTable::Restarts restarts;
+  if (context_.active_protocol_version < kProtocolVersion7) return restarts;
+  const auto add_state = [&](Address service, const RestartMonitor& monitor) {
+    if (auto state = monitor.EncodeState(service, context_.now)) restarts[service] = *state;
+  };
+  for (const auto& [address, state] : services_) add_state(address, state.restarts);
+  for (const auto& [node, monitor] : node_restarts_)
+    add_state({node, ServiceKind::kGateway}, monitor);
+  return restarts;
 }
 
 }  // namespace spantree

@@ -97,6 +97,11 @@ class ReportTable {
   bool IsFirstReportInTransit(const ServiceState& state) const;
   // Unreachable, or with a storage failure, for `timeout`. That may span many short terms.
   bool HasTimedOut(const ServiceState& state, Duration timeout) const;
+  // True if the process of `node` is in a crash loop, and most log voters have not been since its
+  // last boot. A fault that they share is no reason to replace one of them.
+  bool IsNodeInCrashLoop(NodeId node) const;
+  // For the next leader.
+  OutageTable::Restarts EncodeRestarts() const;
 
  private:
   Duration GetReportTimeout() const;
@@ -108,7 +113,8 @@ class ReportTable {
   std::shared_ptr<const wire::Placement> placement_;
   uint64_t claim_revision_ = 0;
   std::map<Address, ServiceState> services_;
-  CapacityTable capacities_;  // Remains valid in later terms.
+  std::map<NodeId, RestartMonitor> node_restarts_;  // Of the gateways.
+  CapacityTable capacities_;                        // Remains valid in later terms.
   GenerationTable generations_;
   std::map<NodeId, TimePoint> batch_times_;        // Of each hub's last batch.
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.

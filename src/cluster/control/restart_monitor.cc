@@ -4,6 +4,29 @@
 
 namespace spantree {
 
+RestartMonitor::RestartMonitor(const State& state, TimePoint now)
+    : boot_count_(state.boot_count()),
+      is_in_crash_loop_(state.is_in_crash_loop()),
+      second_boot_time_(now - Duration(state.second_boot_age_us())),
+      last_boot_time_(now - Duration(state.last_boot_age_us())),
+      active_time_(now - Duration(state.idle_duration_us())),
+      checkpoint_version_(state.checkpoint_version()) {}
+
+std::optional<RestartMonitor::State> RestartMonitor::EncodeState(Address service,
+                                                                 TimePoint now) const {
+  if (boot_count_ == 0) return std::nullopt;
+  State state;
+  state.set_node(service.node);
+  state.set_service(static_cast<uint32_t>(service.service));
+  state.set_boot_count(boot_count_);
+  state.set_second_boot_age_us((now - second_boot_time_).count());
+  state.set_last_boot_age_us((now - last_boot_time_).count());
+  state.set_idle_duration_us((now - active_time_).count());
+  state.set_is_in_crash_loop(is_in_crash_loop_);
+  state.set_checkpoint_version(checkpoint_version_.value);
+  return state;
+}
+
 void RestartMonitor::RecordReport(const wire::ServiceReport& report, TimePoint now,
                                   const ClusterOptions& options, bool needs_truncation) {
   // Consecutive reports without last_reply are retries, or boots that end before their second
