@@ -428,6 +428,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-recovery-discards-checkpoints](bug-recovery-discards-checkpoints.md): A recovery from a damaged log discarded intact checkpoints
 - [bug-recovery-keeps-uncommitted-offset](bug-recovery-keeps-uncommitted-offset.md): A recovery from checkpoints kept the offset of an uncommitted write
 - [bug-recovery-leaves-endless-drain](bug-recovery-leaves-endless-drain.md): A drain never ended after a recovery
+- [bug-recovery-overloads-survivor](bug-recovery-overloads-survivor.md): A recovery gave the forest to a survivor that could not hold it
 - [bug-recovery-prefers-uncommitted-log](bug-recovery-prefers-uncommitted-log.md): A recovery preferred a deposed leader's uncommitted entries to later checkpoints
 - [bug-recovery-reuses-future-versions](bug-recovery-reuses-future-versions.md): Two recoveries reused versions that were ahead of the clock
 - [bug-recreated-slot-skips-changes](bug-recreated-slot-skips-changes.md): A slot that was created after a failover made the connector skip changes

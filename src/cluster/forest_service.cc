@@ -19,6 +19,13 @@ bool IsShardRequest(const wire::ClusterMessage& message) {
          message.has_run_updates_request();
 }
 
+std::string DescribeAbandonedRebuild(NodeId node, uint64_t limit_bytes) {
+  return fmt::format(
+      "node {} cannot recompute the tree, since the sites do not fit into its --memory-limit of {} "
+      "MiB; restart it with more memory, or add a larger node with the role forest",
+      node, limit_bytes >> 20);
+}
+
 }  // namespace
 
 ForestService::Components::Components(ForestService& service, std::unique_ptr<Forest> forest,
@@ -48,7 +55,9 @@ void ForestService::HandleReportReply(const wire::ReportReply& reply) {
     StopReplica();
     checkpointer_.reset();
     rebuild_time_.reset();
-  } else if (is_outgrown_ && larger_node_state_ == LargerNodeState::kNone) {
+  } else if (refused_site_count_ > 0
+                 ? CanHoldSites(*runtime().GetMemoryAccount(), refused_site_count_)
+                 : is_outgrown_ && larger_node_state_ == LargerNodeState::kNone) {
     RecoverReplica();
   }
   if (!components_) return;
@@ -66,6 +75,7 @@ void ForestService::StopReplica() {
   reserved_site_count_ = 0;
   base_site_count_ = 0;
   is_outgrown_ = false;
+  refused_site_count_ = 0;
 }
 
 bool ForestService::ReserveSites(uint64_t site_count) {
@@ -167,10 +177,20 @@ void ForestService::RebuildFromShards() {
   rebuild_time_.reset();
   rebuild_ = std::make_unique<ForestRebuild>(
       *this, checkpoints().source_speeds(), [this](Result<std::unique_ptr<Forest>> forest) {
+        if (!forest && forest.error().code == wire::MEMORY_FULL) return AbandonRebuild();
         if (!forest) return RetryRecovery(forest.error());
         checkpointer_->MakeDue();
         components_ = std::make_unique<Components>(*this, std::move(*forest), rebuild_->bounds());
       });
+}
+
+void ForestService::AbandonRebuild() {
+  const uint64_t site_count = rebuild_->GetRefusedSiteCount();
+  StopReplica();
+  is_outgrown_ = true;
+  // The surplus keeps small changes of the node's other memory from restarting the rebuild.
+  refused_site_count_ = site_count + site_count / 16;
+  LogWarning(runtime(), "{}", DescribeAbandonedRebuild(node(), runtime().GetMemoryLimitBytes()));
 }
 
 void ForestService::PublishReplica() {
@@ -264,7 +284,10 @@ void ForestService::FillReport(wire::ServiceReport& report) {
   // An outgrown replica stalls, so that it is replaced.
   if (components_ ? components_->replica.pipeline().IsAwaitingRebuild() : !is_outgrown_)
     checkpointer_->RecordProgress();
-  checkpointer_->FillClaim(*report.add_replicas());
+  wire::ReplicaReport& claim = *report.add_replicas();
+  checkpointer_->FillClaim(claim);
+  if (refused_site_count_ > 0)
+    claim.set_wait_reason(DescribeAbandonedRebuild(node(), runtime().GetMemoryLimitBytes()));
   if (!components_) return;
   is_memory_full_ = report.is_memory_full();
   LimitSiteCount(report);

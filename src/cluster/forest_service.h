@@ -51,6 +51,8 @@ class ForestService : public Member {
   void RecoverReplica();
   void RestoreCheckpoint(const RecoveryPoint& point);
   void RebuildFromShards();
+  // Frees the memory of a rebuild that does not fit, and reports why the replica waits.
+  void AbandonRebuild();
   void RetryRecovery(const Error& cause);
   void StopReplica();
   // The log admits puts by the memory of the serving replicas, so the graph can outgrow a smaller
@@ -77,6 +79,8 @@ class ForestService : public Member {
   TimePoint serving_site_count_time_;  // When the report for that reply was sent.
   bool is_outgrown_ = false;     // The replica is stopped for as long as a larger node serves.
   bool is_memory_full_ = false;  // In the last report.
+  // Nonzero after AbandonRebuild, until the node can hold that many sites.
+  uint64_t refused_site_count_ = 0;
   std::unique_ptr<ForestRebuild> rebuild_;
   std::unique_ptr<Components> components_;
   Lifetime lifetime_;

@@ -135,8 +135,12 @@ wire::Placement CreateSurvivorMap(const wire::Placement& previous, const Survivo
   CheckAddresses(placement);
   CancelInfeasibleHandovers(placement);
   AssignMissingRoles(placement);
-  RemoveLostReplicas(*placement.mutable_forest(), survivors,
-                     FindNodes(placement, &NodeRoles::forest).front());
+  const auto get_memory_bytes = [&](NodeId node) {
+    return FindNode(placement, node)->memory_bytes();
+  };
+  RemoveLostReplicas(
+      *placement.mutable_forest(), survivors,
+      std::ranges::max(FindNodes(placement, &NodeRoles::forest), {}, get_memory_bytes));
   const std::vector<NodeId> shard_nodes = FindNodes(placement, &NodeRoles::shard);
   for (int slot = 0; slot < placement.slots_size(); ++slot) {
     RemoveLostReplicas(*placement.mutable_slots(slot), survivors,

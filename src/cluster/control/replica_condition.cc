@@ -110,7 +110,8 @@ ReplicaCondition GetReplicaCondition(const ControlContext& context, const Report
           .has_stall_timed_out = report != nullptr && reports.IsReachable(state) &&
                                  GetStallDuration(*report) > context.options.replacement_timeout,
           .has_outdated_map = state.report.placement_revision() < reports.claim_revision(),
-          .is_serving = reports.IsServing(address, slot)};
+          .is_serving = reports.IsServing(address, slot),
+          .is_waiting = report != nullptr && !report->wait_reason().empty()};
 }
 
 }  // namespace spantree

@@ -1,16 +1,33 @@
 #include "cluster/epoch/forest_rebuild.h"
 
 #include "cluster/epoch/delta_pipeline.h"
+#include "cluster/topology/sizing.h"
 #include "forest/streaming_kruskal.h"
 #include "io/disk_task.h"
 #include "io/slot_checkpoint.h"
 
 namespace spantree {
 
+bool CanHoldSites(const MemoryAccount& account, uint64_t site_count) {
+  return account.CanHoldArrays(ServiceKind::kForest, site_count * kMemoryBytesPerSite);
+}
+
 class ForestRebuild::TreeBuilder {
  public:
+  explicit TreeBuilder(std::shared_ptr<const MemoryAccount> account)
+      : account_(std::move(account)) {}
+
+  uint64_t refused_site_count() const { return refused_site_count_; }
+
+  // Throws IoError if the sites do not fit.
   void AddLinks(std::span<const Link> links) {
+    const size_t previous_site_count = kruskal_.site_count();
     kruskal_.AddLinks(links);
+    if (kruskal_.site_count() > previous_site_count &&
+        !CanHoldSites(*account_, kruskal_.site_count())) {
+      refused_site_count_ = kruskal_.site_count();
+      throw IoError(fmt::format("{} sites do not fit into the memory", refused_site_count_));
+    }
     if (kruskal_.batch_size() >= kruskal_.site_count()) MergeBatch();
   }
 
@@ -23,7 +40,9 @@ class ForestRebuild::TreeBuilder {
   // All link ids are distinct, so no link is replaced.
   void MergeBatch() { kruskal_.MergeBatch(StreamingKruskal::ReplacedLinks::kSelect); }
 
+  const std::shared_ptr<const MemoryAccount> account_;
   StreamingKruskal kruskal_;
+  uint64_t refused_site_count_ = 0;
 };
 
 ForestRebuild::ForestRebuild(ServiceContext& service, SourceSpeedTable& source_speeds,
@@ -31,13 +50,15 @@ ForestRebuild::ForestRebuild(ServiceContext& service, SourceSpeedTable& source_s
     : service_(service),
       source_speeds_(source_speeds),
       callback_(std::move(callback)),
-      builder_(std::make_shared<TreeBuilder>()) {
+      builder_(std::make_shared<TreeBuilder>(service.runtime().GetMemoryAccount())) {
   service_.log().ReadBounds(lifetime_.Guard([this](const Result<LogBounds>& bounds) {
     if (!bounds) return FinishRebuild(bounds.error());
     bounds_ = *bounds;
     DownloadSlot();
   }));
 }
+
+uint64_t ForestRebuild::GetRefusedSiteCount() const { return builder_->refused_site_count(); }
 
 void ForestRebuild::DownloadSlot() {
   if (HasWholeLog()) return ReadUpdates(bounds_.base_version);
@@ -81,7 +102,11 @@ void ForestRebuild::MergeSlot(const std::shared_ptr<SlotReplay>& replay,
                             : nullptr;
       },
       lifetime_.Guard([this](Result<std::unique_ptr<Forest>> forest) {
-        if (!forest) return FinishRebuild(forest.error());
+        if (!forest) {
+          return FinishRebuild(GetRefusedSiteCount() > 0
+                                   ? Error{wire::MEMORY_FULL, forest.error().message}
+                                   : forest.error());
+        }
         forest_ = std::move(*forest);
         if (forest_) return CommitTourReset();
         slot_ = Slot(slot_.index() + 1, slot_.count());

@@ -8,19 +8,26 @@
 
 #include "cluster/member/checkpointer.h"
 #include "forest/forest.h"
+#include "io/memory_account.h"
 #include "log/slot_replay.h"
 
 namespace spantree {
 
+// True if the node stays within its memory limit with a forest replica of `site_count` sites.
+bool CanHoldSites(const MemoryAccount& account, uint64_t site_count);
+
 // Destroying it cancels it, also from within its callback.
 class ForestRebuild {
  public:
-  // Fails if a slot is unavailable, or if another forest replica commits an epoch meanwhile.
+  // Fails if a slot is unavailable, or if another forest replica commits an epoch meanwhile. Fails
+  // with MEMORY_FULL before it reads more sites than the node can hold.
   ForestRebuild(ServiceContext& service, SourceSpeedTable& source_speeds,
                 Callback<std::unique_ptr<Forest>> callback);
 
   // Of the log from which the forest is recomputed.
   const LogBounds& bounds() const { return bounds_; }
+  // After MEMORY_FULL: a number of sites that the node cannot hold.
+  uint64_t GetRefusedSiteCount() const;
 
  private:
   class TreeBuilder;

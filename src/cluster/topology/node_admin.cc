@@ -35,6 +35,9 @@ std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
 // since its repair may need the change.
 ClusterHealth AssumeLargeLoadingReplicas(const wire::Placement& placement, ClusterHealth health) {
   constexpr uint64_t kLargeReplicaBytes = uint64_t{1} << 48;
+  const auto is_loading = [](const ReplicaCondition& condition) {
+    return condition.is_healthy && !condition.is_waiting;
+  };
   std::set<std::pair<ServiceKind, Slot>> loading_sets;
   VisitReplicaSets(
       placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
@@ -42,7 +45,7 @@ ClusterHealth AssumeLargeLoadingReplicas(const wire::Placement& placement, Clust
           return health.get_condition({node, service}, slot);
         };
         if (std::ranges::none_of(replicas.nodes(), &ReplicaCondition::is_serving, get_condition) &&
-            std::ranges::any_of(replicas.nodes(), &ReplicaCondition::is_healthy, get_condition)) {
+            std::ranges::any_of(replicas.nodes(), is_loading, get_condition)) {
           loading_sets.emplace(service, slot);
         }
       });

@@ -83,6 +83,7 @@ struct ReplicaCondition {
   bool has_stall_timed_out = false;
   bool has_outdated_map = false;  // The service has not reported the current map yet.
   bool is_serving = false;  // Unlike has_replica, it does not need a claim for the current map.
+  bool is_waiting = false;  // It cannot load, and reports the reason. That may need an operator.
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;

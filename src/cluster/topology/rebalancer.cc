@@ -274,7 +274,11 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
     return get_condition({node, ServiceKind::kForest}, Slot());
   };
   wire::ReplicaSet& forest = *placement.mutable_forest();
-  if (std::ranges::any_of(forest.nodes(), IsLoading, get_forest)) return;
+  // A replica that waits may need another node to take over.
+  const auto is_progressing = [](const ReplicaCondition& condition) {
+    return IsLoading(condition) && !condition.is_waiting;
+  };
+  if (std::ranges::any_of(forest.nodes(), is_progressing, get_forest)) return;
   auto& homes = *forest.mutable_home_nodes();
   const auto find_leaving_node = [&] {
     return std::ranges::find_if(
