@@ -50,15 +50,13 @@ class ClusterModel {
 
   void RunStep() {
     const int previous_slot_count = placement.slots_size();
+    // The model has no clock, so the delay that the Reconciler measures lasts one step.
+    if (placement.has_resize_backoff()) placement.mutable_resize_backoff()->clear_cause();
     PlanNextMap(placement, GetHealth(), /*starts_moves=*/true);
     for (const Slot slot : ListSlots(placement)) {
       if (placement.slots_size() == previous_slot_count) break;
-      // At the switch, each slot has all its replicas on running nodes, which may be substitutes.
-      const wire::ReplicaSet& replicas = FindSlotReplicas(placement, slot);
-      const auto has_replica = [&](NodeId node) {
-        return GetHealth().get_condition({node, ServiceKind::kShard}, slot).has_replica;
-      };
-      ASSERT_GE(std::ranges::count_if(replicas.nodes(), has_replica), replicas.home_nodes_size());
+      ASSERT_TRUE(IsSettled(FindSlotReplicas(placement, slot), ServiceKind::kShard, slot,
+                            GetHealth().get_condition));
     }
     // The nodes drop the replicas of a slot that has left the map.
     std::erase_if(loaded_nodes_, [this](const auto& entry) {
