@@ -100,12 +100,11 @@ bool IsSizeRefusal(const Error& error) {
 }
 
 bool SizeRefusalTimer::RecordError(const Error& error) {
-  if (!IsSizeRefusal(error)) {
-    start_time_.reset();
-    return true;
-  }
-  if (!start_time_) start_time_ = std::chrono::steady_clock::now();
-  return std::chrono::steady_clock::now() - *start_time_ < kSizeRefusalTimeout;
+  const auto now = std::chrono::steady_clock::now();
+  const auto retry_duration = now - std::exchange(last_error_time_, now).value_or(now);
+  if (!IsSizeRefusal(error)) return true;
+  refused_duration_ += retry_duration;
+  return refused_duration_ < kSizeRefusalTimeout;
 }
 
 bool IsRetryable(wire::ErrorCode code) {

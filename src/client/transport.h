@@ -17,14 +17,16 @@ namespace spantree {
 enum class Routing : uint8_t { kFirstEndpoint, kFewestPending };
 
 // The state of a run of consecutive failures.
-// Ends the retries of one request that gets only size refusals, long before the retry timeout.
+// Ends the retries of one request long before the retry timeout, once those that have got a size
+// refusal have taken 5 s in all. A small node that is busy alternates between them and OVERLOADED.
 class SizeRefusalTimer {
  public:
   // Call it for each failed attempt. Returns false if the request must not be repeated.
   bool RecordError(const Error& error);
 
  private:
-  std::optional<std::chrono::steady_clock::time_point> start_time_;  // Of the consecutive refusals.
+  std::optional<std::chrono::steady_clock::time_point> last_error_time_;
+  std::chrono::steady_clock::duration refused_duration_{};
 };
 
 struct RetryState {

@@ -120,7 +120,7 @@ void WriteSession::Advance() {
       }
       StartAttempt(writes_[index], sequence);
     }
-    if (writes_[index].awaits_next_run) break;
+    if (writes_[index].awaits_next_run || writes_[index].blocks_later_writes) break;
   }
   if (failure_ && running_call_count_ == 0) ResolveFailure();
 }
@@ -230,6 +230,11 @@ void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, co
   write.state = State::kWaiting;
   write.awaits_next_run = error.code == wire::OVERLOADED && write.is_bulk;
   write.may_be_applied |= HasUnknownOutcome(error.code);
+  write.has_been_refused |= error.code == wire::OVERLOADED || error.code == wire::MEMORY_FULL;
+  if (error.code == wire::UNAVAILABLE) {
+    for (PendingWrite& earlier : writes_ | std::views::take(sequence - first_sequence_))
+      earlier.blocks_later_writes = earlier.has_been_refused;
+  }
   if (failure_ && sequence >= failure_->sequence) return;
   const bool is_retryable = IsRetryable(error.code) && write.size_refusals.RecordError(error);
   if (is_retryable && is_retry_scheduled_) return;
@@ -254,6 +259,9 @@ void WriteSession::ResolveFailure() {
   // Every attempt has then been refused, so other updates can have the same sequences.
   const bool keeps_session = IsSizeRefusal(error) && writes_.front().is_divisible &&
                              std::ranges::none_of(writes_, &PendingWrite::may_be_applied);
+  // A job cannot continue in another session, so its caller must not send smaller writes.
+  if (!keeps_session && !renews_session_ && writes_.front().is_divisible)
+    error.is_size_refusal = false;
   if (!keeps_session) {
     session_.reset();
     first_sequence_ = 1;

@@ -42,6 +42,9 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     bool may_be_applied = false;
     // Between two bulk runs, repeating the later writes would send at full rate for seconds.
     bool awaits_next_run = false;
+    bool has_been_refused = false;  // With OVERLOADED or MEMORY_FULL.
+    // A later write that waits for this one in a node can hold the memory that this one needs.
+    bool blocks_later_writes = false;
     SizeRefusalTimer size_refusals;
   };
 

@@ -1,8 +1,11 @@
 """How the clients react to memory_full. A proxy in front of a large node sends the refusals."""
 
 import concurrent.futures
+import contextlib
+import itertools
 import json
 import subprocess
+import threading
 import time
 
 import pytest
@@ -37,8 +40,8 @@ def write_path_graph(path, link_count):
     return path
 
 
-def run_import(cluster, path, endpoint):
-    command = [cluster.binary, "import", path, "--endpoints", endpoint]
+def run_import(cluster, path, endpoint, *flags):
+    command = [cluster.binary, "import", path, "--endpoints", endpoint, *flags]
     return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
 
 
@@ -59,7 +62,7 @@ def run_refusing_proxy(cluster, isolated_refusal, lasting_refusal):
     return run_http_proxy(cluster.get_http_port(0), handle_request)
 
 
-def test_only_consecutive_size_refusals_end_the_retries(cluster, tmp_path, caplog):
+def test_only_lasting_size_refusals_end_the_retries(cluster, tmp_path, caplog):
     def import_file(name, *refusals):
         # Different contents are different jobs.
         path = write_path_graph(tmp_path / f"{name}.csv", len(name))
@@ -94,6 +97,55 @@ def test_only_consecutive_size_refusals_end_the_retries(cluster, tmp_path, caplo
     results = {key: future.result() for key, future in futures.items()}
     assert results == {key: cases[key[1]][2] for key in futures}
     assert caplog.text.count("retrying until timeout_s expires") == 1
+
+
+def test_size_refusals_that_alternate_with_overload_end_the_retries(cluster, tmp_path):
+    @contextlib.contextmanager
+    def run_alternating_proxy():
+        refusals = itertools.cycle([SIZE_REFUSAL, SIZE_REFUSAL, OVERLOAD])
+
+        def handle_request(target, forward):
+            return next(refusals) if target.startswith("/v1/updates") else forward()
+
+        with run_http_proxy(cluster.get_http_port(0), handle_request) as endpoint:
+            yield endpoint
+
+    path = write_path_graph(tmp_path / "graph.csv", 1)
+    with (
+        run_alternating_proxy() as import_endpoint,
+        run_alternating_proxy() as endpoint,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+        spantree.Client(endpoint, discover_nodes=False, timeout_s=TIMEOUT_S) as client,
+    ):
+        start_time = time.monotonic()
+        future = executor.submit(run_import, cluster, path, import_endpoint)
+        with pytest.raises(spantree.WriteError, match="memory_full"):
+            client.apply_updates([spantree.Put(1, 1, 2, 1)])
+        assert time.monotonic() - start_time < TIMEOUT_S
+        assert future.result().returncode == 1
+
+
+def test_later_write_does_not_starve_its_predecessor(cluster, tmp_path):
+    """As on a full node, the second write holds the memory while it waits for the first."""
+    path = write_path_graph(tmp_path / "graph.csv", 2)
+    hold_s, release_s = 0.5, 0.5
+    release_times = []
+    is_first_stored = threading.Event()
+
+    def handle_request(target, forward):
+        if "&sequence=2&" in target and not is_first_stored.is_set():
+            release_times.append(time.monotonic() + hold_s + release_s)
+            time.sleep(hold_s)
+            return make_refusal(503, "unavailable")
+        if "&sequence=1&" in target:
+            if not release_times or time.monotonic() < release_times[-1]:
+                return OVERLOAD
+            is_first_stored.set()
+        return forward()
+
+    with run_http_proxy(cluster.get_http_port(0), handle_request) as endpoint:
+        result = run_import(cluster, path, endpoint, "--batch-rows", "1", "--timeout", "30")
+    assert result.returncode == 0, result.stderr
 
 
 def test_job_resumes_after_a_part_of_a_divided_request(cluster, tmp_path):

@@ -4,7 +4,6 @@ import functools
 import http.client
 import json
 import logging
-import math
 import random
 import ssl
 import threading
@@ -62,7 +61,9 @@ class RetryState:
         # The last error response. It explains more than a later connection failure.
         self.refusal: SpantreeError | None = None
         self.untrusted_urls: set[Url] = set()
-        self.size_refusal_deadline = math.inf  # Of the consecutive size refusals.
+        self.last_failure_time: float | None = None
+        # Of the retries that have got a size refusal. A busy node alternates with other errors.
+        self.size_refused_s = 0.0
         self.has_warned = False
 
     def get_remaining_s(self) -> float:
@@ -211,15 +212,14 @@ class Transport:
 
     def wait_before_retry(self, state: RetryState, failure: RetryableError) -> None:
         """Raises a SpantreeError once the timeout has expired."""
+        now = time.monotonic()
         if failure.is_size_refusal:
-            now = time.monotonic()
-            if now >= state.size_refusal_deadline:
+            state.size_refused_s += now - (state.last_failure_time or now)
+            if state.size_refused_s >= _SIZE_REFUSAL_TIMEOUT_S:
                 raise SizeRefusalError(failure.code, failure.message) from None
-            deadline = now + _SIZE_REFUSAL_TIMEOUT_S
-            state.size_refusal_deadline = min(state.size_refusal_deadline, deadline)
         else:
-            state.size_refusal_deadline = math.inf
             _warn_of_full_node(state, failure)
+        state.last_failure_time = now
         state.failure_count += 1
         delay_s = state.delay_s * random.SystemRandom().uniform(0.5, 1)
         time.sleep(max(0, min(delay_s, state.get_remaining_s())))
