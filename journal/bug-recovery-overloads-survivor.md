@@ -11,6 +11,9 @@ A replica that waits in this way delays no other home node, and no node change. 
 
 **What failed.** The first version relied on the replica's stall to admit the new node. The test's cluster then had no forest for 120 s.
 
+**Cost.** The check allows for the forest's next compaction. So it also refuses a tree that would load, and would exceed the limit only after further updates.
+The first test had such a size, and passed without the fix.
+
 **Not chosen.** A refusal in the plan. The survivors' files do not give the number of sites, and the limit can change before the start.
 
 **Not covered.** If the log has never been truncated, the replica replays it instead of recomputing the tree, and that has no such check while no larger node serves.

@@ -272,3 +272,14 @@ This run was healthy 69 s after the last death. The fault plan missed the leader
 about every 7 s among the one-core forest nodes, which was not traced. The program had two further commits, for drains and recoveries, which the run did not use.
 
 Both clusters were verified: the final tree, and sampled answers at 4 and 8 versions. They cost 95 and 120 core-hours.
+
+**The stall after the import** did not recur in one run of 688177e6. The load began 3 s after the last slot had loaded, and the longest write stall was 48 ms.
+The old stall was seen once and never explained, so one run is weak evidence. The likely cause is the freeing of the truncated log's blocks on the lane of the appends,
+which has been fixed since.
+
+**Deaths at peak load** (506af316; [figures](../docs/performance.md)). An epoch of 300,000 tree hits/s takes about 240 ms. In the second run no gap between two epochs
+exceeded 807 ms, with or without a failure. The first run had a write stall of 1,302 ms, whose time was not recorded. Its largest lag came before any failure, just after two log members
+had briefly lost their direct connection. That run also missed the coordinator, whose role had moved.
+
+**A death during a split.** The node died 51 s into the split, which continued under a new leader without a cancellation. No slot was assembled for about 80 s, until the
+replacement timeout had passed and substitutes had loaded the dead node's slots. The shard nodes peaked at 18.3 GiB. This cluster cost 48 core-hours.

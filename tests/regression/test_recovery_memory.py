@@ -4,17 +4,18 @@ from fault_cluster import wait_for_result
 from test_admission_limits import read_peak_mib
 
 LINK_COUNT = 700_000  # Each has two sites of its own.
-LIMIT_MIB = 200
-SURVIVOR, FOREST_NODE, NEW_FOREST_NODE = range(3)
+LIMIT_MIB = 100
+SURVIVOR, SHARD_NODE, FOREST_NODE, NEW_FOREST_NODE = range(4)
 FOREST_FLAGS = ["--role", "forest", "--memory-limit", "2GiB"]
 
 
 def test_small_survivor_names_its_memory_and_a_new_forest_node_takes_over(make_cluster, tmp_path):
     rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(LINK_COUNT))
     (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
-    cluster = make_cluster(2, ["--checkpoint-interval", 1], max_node_count=3, uses_proxy=False)
+    cluster = make_cluster(3, ["--checkpoint-interval", 1], max_node_count=4, uses_proxy=False)
     cluster.node_flags = {
-        SURVIVOR: ["--role", "log+shard", "--memory-limit", "2GiB"],
+        SURVIVOR: ["--role", "log", "--memory-limit", "2GiB"],  # The plan selects the largest.
+        SHARD_NODE: ["--role", "shard", "--memory-limit", "1GiB"],
         FOREST_NODE: FOREST_FLAGS,
         NEW_FOREST_NODE: FOREST_FLAGS,
     }
@@ -25,10 +26,10 @@ def test_small_survivor_names_its_memory_and_a_new_forest_node_takes_over(make_c
         lambda: cluster.fetch_json(SURVIVOR, "/v1/status")["truncated_version"] == LINK_COUNT,
         "the log is truncated",
     )
-    cluster.kill_nodes([SURVIVOR, FOREST_NODE])
+    cluster.kill_nodes([SURVIVOR, SHARD_NODE, FOREST_NODE])
 
     cluster.node_flags[SURVIVOR][-1] = f"{LIMIT_MIB}MiB"
-    cluster.recover_nodes([SURVIVOR], waits=False)
+    cluster.recover_nodes([SURVIVOR, SHARD_NODE], waits=False)
 
     def has_refused_or_answered():
         status, body = cluster.send_request(SURVIVOR, "/v1/tree")
