@@ -29,7 +29,11 @@ A secondary that becomes the primary would join merges with two slots, for which
 Smaller epochs send no further message, since their retry precedes the failure timeout. The throughput was not compared.
 
 **Result.** The tester's two scripts show 0.27 to 0.42 s. `bench/time_failover.py` failed 15 sets of one or two of five nodes per fault, at a load average of about 100 on 32 cores.
-The longest stalls were 906 ms after SIGKILL, 547 after SIGSTOP and 160 after SIGTERM. The second longest after SIGKILL was 662 ms.
+The longest stalls were 906 ms after SIGKILL, 547 after SIGSTOP and 160 after SIGTERM. The second longest after SIGKILL was 662 ms, and 30 more deaths of the leader took 370 to 755.
+Before the fix the longest after SIGKILL was 2,618 ms.
+
+On 12 such nodes, with every update repricing one of 600,000 links, acknowledgements were already up to 500 ms apart without a failure. The three failures that included the leader stalled writes for
+895, 967 and **1,113 ms**, and the other 25 for at most 717. The leader's were not traced. A write without a session must be sent again after the election, and then passes every stage.
 
 **What remains** is computation. A search that was sent to a dead cell is repeated, and a node can have to search all three of its slots in turn. With searches of 200 ms, that took 1,094 ms in the simulator.
 

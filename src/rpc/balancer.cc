@@ -92,9 +92,9 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
   const bool awaits_reply = call.watch && std::ranges::count(nodes, call.node) > 0;
   if (awaits_reply && call.first_hop.node == call.node && monitor_.IsSuspected(call.node)) {
     MonitorNextNode(call, nodes);
-    // After another node's failure, one that is known to answer saves half of a second timeout.
+    // After a failure or a penalty, a node that is known to answer saves half of a second timeout.
     const bool follows_failure =
-        failed_count > 0 ||
+        failed_count > 0 || !penalty_end_times_.empty() ||
         std::ranges::any_of(nodes, std::bind_front(&FailureMonitor::IsRelayed, &monitor_));
     const auto is_alternative = [&](NodeId node) {
       return monitor_.IsReachable(node) && !monitor_.IsSuspected(node) &&

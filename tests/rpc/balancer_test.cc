@@ -80,6 +80,16 @@ TEST_F(BalancerTest, SecondFailureCostsHalfATimeoutIfAnotherNodeIsKnownToAnswer)
   EXPECT_LE(latency, 155ms);
 }
 
+// As a log reader does when the followers refuse it during an election.
+TEST_F(BalancerTest, CallReturnsEarlyToAPenalizedNodeIfTheNextOneIsSilent) {
+  nodes = {1, 2};
+  EXPECT_EQ(RunCall()->node, 1);
+  balancer.PenalizeNode(1, 1s);
+  GetMachine(2).Pause();
+  EXPECT_EQ(RunCall()->node, 1);
+  EXPECT_LE(latency, 155ms);
+}
+
 TEST_F(BalancerTest, SlowTransferPreventsHedgesAndExtendsTheTimeout) {
   policy.transfer_timeout = 20s;
   SetReplyDelay(1, 15s);

@@ -68,8 +68,8 @@ class LargeEpochScenario : public Scenario {
   Duration MeasureStall(const std::set<NodeId>& nodes, const Stage& stage, Failure failure) {
     NodeId gateway = cluster().GetNodeCount() - 1;
     while (nodes.contains(gateway)) --gateway;
-    const SessionId session =
-        *Await<SessionId>([&](auto callback) { client().CreateSession(gateway, callback); });
+    const SessionId session = *Await<SessionId>(
+        [&](auto callback) { client().CreateSession(gateway, std::move(callback)); });
     bool has_failed = false;
     Duration max_latency{};
     for (const uint64_t sequence : {1, 2}) {

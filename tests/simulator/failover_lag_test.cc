@@ -183,7 +183,7 @@ TEST_P(LargeClusterLagTest, LagPeersAndBytesStayBoundedWhileTenNodesDie) {
 
 INSTANTIATE_TEST_SUITE_P(Quick, LargeClusterLagTest, testing::Values(70));
 // Takes about four minutes.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Full, LargeClusterLagTest, testing::Values(1000));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, LargeClusterLagTest, testing::Values(200, 250, 1000));
 
 // The nodes from `first_writer` on each write once in `steps_per_write` steps of 20 ms.
 Duration MeasureZoneLossStall(NodeId node_count, NodeId zone, NodeId first_writer,

@@ -70,10 +70,10 @@ TEST_P(NodeLossTest, AnswersStayExactAndPeersFewWhileTenNodesDie) {
                                         .max_read_delay = 60ms});
   workload.Start();
   scenario.world().RunFor(5s);
-  // A log member has all other hubs as peers, and three nodes for its notices and the import.
+  // A log member has all other hubs as peers, and four nodes for the notices and the import.
   const size_t hub_count = std::ranges::count_if(
       config.nodes, [](NodeRoles roles) { return roles.log || roles.forest; });
-  counter.ExpectPeerCountsUpTo(std::max(kMaxPeerCount, hub_count - 1 + 3));
+  counter.ExpectPeerCountsUpTo(std::max(kMaxPeerCount, hub_count - 1 + 4));
 
   const ClusterStatus status = scenario.monitor().status();
   const std::vector<NodeId> forests = FindNodes(config, &NodeRoles::forest);
