@@ -370,7 +370,6 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
-- [bug-open-limits-of-recent-fixes](bug-open-limits-of-recent-fixes.md): Four open bugs at the limits of admission, leader transfer and TLS bursts
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
 - [bug-open-source-hangs-at-exit](bug-open-source-hangs-at-exit.md): A Python program with an open source never exited
 - [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
