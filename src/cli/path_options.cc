@@ -9,15 +9,17 @@
 namespace spantree {
 namespace {
 
-// As for scp and rclone, a path is remote if its first component has a colon. That of a date with a
-// time, as in backup-2030-01-31T23:59, does not count. A leading backslash names a Windows share.
+// As for scp and rclone, a path is remote if its first component has a colon. That of a time, as in
+// backup-23:59, does not count, unless its hour is the end of a host name or an IPv4 address, as in
+// nas01:30. A leading backslash names a Windows share.
 bool IsRemotePath(const std::string& path) {
   if (path.starts_with('\\')) return true;
   const size_t colon_index = path.find(':');
   if (colon_index >= path.find('/')) return false;
-  const std::regex timestamp(R"(\d{4}-?[01]\d-?[0-3]\d[T_ .-][0-2]\d:[0-5]\d\D?$)");
-  return path.find('@') < colon_index ||
-         !std::regex_search(path.substr(0, colon_index + 4), timestamp);
+  const std::regex time_pattern(R"([0-2]\d:[0-5]\d\D?$)");
+  const std::regex host_pattern(R"(@|[A-Za-z]{2}\d{2,3}$|^(\d{1,3}\.){3}\d{1,3}$)");
+  return !std::regex_search(path.substr(0, colon_index + 4), time_pattern) ||
+         std::regex_search(path.substr(0, colon_index), host_pattern);
 }
 
 void CheckLocalPath(std::string_view option_name, const std::string& path, bool is_directory) {

@@ -56,7 +56,8 @@ def test_every_directory_must_be_local(tmp_path, arguments):
         "user@nas01:12/a",
         "10.0.0.12:2030",
         "nas01:30",
-        "nas-01:30/nightly",
+        "dc1-nas01:30/nightly",
+        "10.0.0.12:30",
         "[::1]:a",
         "C:\\a",
         r"\\nas\a",
@@ -88,6 +89,12 @@ def test_local_paths_may_have_a_colon(start_cluster, tmp_path):
     assert result.returncode == 0, result.stderr
     assert_refused(tmp_path, "backup s3://backups/nightly", "is a URL", SPANTREE_ENDPOINTS=endpoint)
     timestamps = "backup-2030-01-31T23:59:00+01:00", "20300131_23:59"
+    timestamps += (
+        "backup-23:59",
+        "backup-10.01.2027-15:12",
+        "run_15:12/graph",
+        "Sun Jan 10 15:44:09",
+    )
     for path in *timestamps, "./s3://backups", "./-", f"{tmp_path}/a:b":
         result = run_in_directory(tmp_path, "backup", path, SPANTREE_ENDPOINTS=endpoint)
         assert result.returncode == 0, result.stderr
