@@ -387,6 +387,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-pipes-and-atomic-reruns](bug-pipes-and-atomic-reruns.md): Three inputs of `import` took the wrong path
 - [bug-plan-hides-loss-in-member-change](bug-plan-hides-loss-in-member-change.md): A recovery plan showed no loss after a member change
 - [bug-plan-ignores-earlier-recovery](bug-plan-ignores-earlier-recovery.md): The plan showed no loss for a log that an earlier recovery had discarded
+- [bug-plan-refuses-log-without-delta](bug-plan-refuses-log-without-delta.md): A recovery refused a log that had every write, but not the last delta
 - [bug-planned-cluster-refuses-burst](bug-planned-cluster-refuses-burst.md): A cluster of the planned size refused the planned burst
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): A transfer of the leadership gave writes an unknown outcome
 - [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others

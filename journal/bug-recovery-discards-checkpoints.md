@@ -22,8 +22,8 @@ its links are kept, because the unreadable entries may have recorded lost versio
 **Bugs of the fix.** Another independent tester (a model) found four, all in state that only the log has.
 
 - A restore erased the recovered cluster, leaving 1 of 50 links. The lost ranges before and after the checkpoints' version looked like two recoveries of a log
-  without updates. The synthetic snapshot now sets `Restore.stored_update_count`, which only replies had used, and `IsUnused` tests it. Release 0.2.0 ignores
-  the field, so a leader of that release still accepts such a restore until the first write. Test: `test_restore_into_a_recovered_cluster_is_refused`.
+  without updates. A marker in the synthetic snapshot fixed that only for the new release: a further tester erased a cluster after a rollback to 0.2.0. The snapshot now splits
+  the first range in two, which no release takes for a recovery. At version 2 it omits that range of one version. Tests: `test_restore_erases_recovered_cluster.py`.
 - A truncated log whose snapshot file was deleted was recovered as an empty graph. Its replay reports the first segment as missing, and any damage of that
   segment counted as proof of an untruncated log. A missing one no longer does. Test: `test_plan_without_log_entries_and_checkpoints_is_refused`.
 - The clock offset of a restore was lost, so two recoveries acknowledged one version for different writes. If the checkpoints' version is ahead of the clock, the

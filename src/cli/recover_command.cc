@@ -21,6 +21,7 @@ struct RecoverArguments {
   std::string plan_path;
   std::optional<NodeId> source_node;
   std::vector<std::string> address_changes;
+  bool accepts_checkpoints = false;
   bool is_json = false;
 };
 
@@ -90,6 +91,7 @@ void RunPlan(const RecoverArguments& arguments) {
   }
   RecoveryOptions options = CreateRecoveryOptions();
   options.source_node = arguments.source_node;
+  options.accepts_checkpoints = arguments.accepts_checkpoints;
   options.new_addresses = ParseAddressChanges(arguments.address_changes, summaries);
   const wire::RecoveryPlan plan = PlanRecovery(summaries, options);
   CheckOmittedNodesAreStopped(plan);
@@ -142,6 +144,8 @@ void AddRecoverCommand(CLI::App& app) {
       ->required();
   plan.add_option("--source-node", arguments->source_node,
                   "Id of the node whose log continues; needed only if logs contradict each other");
+  plan.add_flag("--accept-checkpoints", arguments->accepts_checkpoints,
+                "Confirm that no restore is unfinished; needed only if the plan asks for it");
   plan.add_option("--new-address", arguments->address_changes,
                   "OLD=NEW: change the advertised host:port of a survivor")
       ->allow_extra_args(false)

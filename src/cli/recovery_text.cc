@@ -16,7 +16,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kFormatVersion = 1;
-// Of a plan with a catalog_version, which release 0.2.0 would apply wrongly.
+// Of a plan with catalog_version or rebuilds_forest, which release 0.2.0 would apply wrongly.
 constexpr int kCheckpointBaseFormatVersion = 2;
 constexpr std::string_view kSummaryType = "directory summary";
 constexpr std::string_view kPlanType = "recovery plan";
@@ -195,8 +195,9 @@ std::string EncodeSummary(const wire::DirectorySummary& summary) {
 }
 
 std::string EncodePlan(const wire::RecoveryPlan& plan) {
+  const bool has_new_fields = plan.has_catalog_version() || plan.rebuilds_forest();
   return EncodeLine(kPlanType, plan.SerializeAsString(),
-                    plan.has_catalog_version() ? kCheckpointBaseFormatVersion : kFormatVersion);
+                    has_new_fields ? kCheckpointBaseFormatVersion : kFormatVersion);
 }
 
 std::vector<wire::DirectorySummary> ReadSummaryFile(const std::filesystem::path& path) {

@@ -9,8 +9,6 @@ namespace {
 // True if the log has no update and no restore. A recovery then loses all versions between
 // the end of the previous gap and that of its own.
 bool IsUnused(const LogState& state) {
-  // Set by a recovery from slot checkpoints, whose lost ranges cover the updates that it has kept.
-  if (state.restore().stored_update_count() > 0) return false;
   const auto& ranges = state.restore().lost_versions().ranges();
   // A merged range can contain updates.
   if (state.restore().base_version() > 0 || ranges.size() >= LostVersions::kMaxRangeCount) {

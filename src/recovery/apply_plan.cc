@@ -24,7 +24,21 @@ Entry MakeRecoveryEntry(const EntryHeader& previous, const wire::RecoveryPlan& p
   Entry entry = MakeEntry(previous, EntryKind::kCommand, command.SerializeAsString());
   LogHeader header = ToLogHeader(entry.header);
   header.term = plan.history().last_position().term();
+  // The versions after this one count as lost.
+  header.epoch_version =
+      std::max(header.epoch_version, Version(command.timeline().base_epoch_version()));
   SkipVersions(header, Version(plan.first_version()));
+  entry.header = ToEntryHeader(header);
+  return entry;
+}
+
+// The next entry truncates this epoch, so no replica reads its empty delta, or loads a forest
+// checkpoint of an earlier epoch.
+Entry MakeEpochEntry(const EntryHeader& recovery_header) {
+  Entry entry = MakeEntry(recovery_header, kDeltaEntry, "");
+  LogHeader header = ToLogHeader(entry.header);
+  header.epoch = header.epoch + 1;
+  SetDeltaCommitIndex(header, recovery_header.index);
   entry.header = ToEntryHeader(header);
   return entry;
 }
@@ -71,9 +85,12 @@ void UpdateLog(FileSystem& files, const wire::PendingRecovery& recovery) {
     }
     batch.entries.push_back(MakeRecoveryEntry(last, plan));
   }
-  if (is_source && plan.rebuilds_forest() && last.index <= position.index) {
-    batch.entries.push_back(
-        MakeEpochTruncationEntry(batch.entries.empty() ? last : batch.entries.back().header));
+  if (is_source && plan.rebuilds_forest()) {
+    // A crash may have interrupted the write after any of these entries.
+    if (!batch.entries.empty()) last = batch.entries.back().header;
+    if (last.index == position.index)
+      last = batch.entries.emplace_back(MakeEpochEntry(last)).header;
+    if (last.index == position.index + 1) batch.entries.push_back(MakeEpochTruncationEntry(last));
   }
   if (!store.Write(batch, /*reserved_bytes=*/0)) {
     throw IoError(

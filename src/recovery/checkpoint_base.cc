@@ -5,6 +5,7 @@
 
 #include "cluster/topology/slot_table.h"
 #include "graph/check.h"
+#include "io/supported_protocols.h"
 #include "log/log_options.h"
 #include "log/lost_versions.h"
 #include "log/segment_format.h"
@@ -12,6 +13,7 @@
 #include "log/timeline_state.h"
 #include "log/version_gap.h"
 #include "recovery/log_replay.h"
+#include "recovery/loss_evidence.h"
 
 namespace spantree {
 namespace {
@@ -23,18 +25,6 @@ bool ContainsCheckpoint(const wire::History& history, const Checkpoint& checkpoi
                        Version(checkpoint.version()));
 }
 
-// True if `committed` shows a later election in the generation of `log`, and does not show that it
-// has kept all entries of `log`. Only the start of a timeline records the entries that were kept.
-bool MayHaveReplacedEntries(const wire::History& committed, const wire::History& log) {
-  if (GetGenerationId(committed) != GetGenerationId(log)) return false;
-  const uint64_t common = FindLastCommonTimeline(committed, log);
-  const bool has_last_timeline = common == GetLastTimeline(log).number();
-  const LogPosition end = GetTimelineEnd(committed, common);
-  const LogPosition last = DecodePosition(log.last_position());
-  if (!FindNextTimeline(committed, common)) return has_last_timeline && end.term > last.term;
-  return !has_last_timeline || end.term != last.term || end.index < last.index;
-}
-
 // A later leader assigns the versions of replaced entries to other writes, so only the committed
 // version of `log` is comparable with that of its checkpoints.
 bool IsAfterLog(const Checkpoint& checkpoint, const wire::StoredLogSummary& log) {
@@ -42,14 +32,15 @@ bool IsAfterLog(const Checkpoint& checkpoint, const wire::StoredLogSummary& log)
   return checkpoint.version() > (may_be_replaced ? log.committed_version() : log.last_version());
 }
 
-// Returns the checkpoints after `log` that their nodes would load.
+// Returns the checkpoints after `log` or `max_log_version` that their nodes would load.
 std::multimap<NodeId, const Checkpoint*> ListLaterCheckpoints(const Survivors& survivors,
-                                                              const wire::StoredLogSummary& log) {
+                                                              const wire::StoredLogSummary& log,
+                                                              uint64_t max_log_version) {
   std::multimap<NodeId, const Checkpoint*> checkpoints;
   for (const auto& [node, summary] : survivors) {
     for (const Checkpoint& checkpoint : summary->slot_checkpoints()) {
-      if (IsAfterLog(checkpoint, log) && !checkpoint.is_diverged() &&
-          ContainsCheckpoint(summary->history(), checkpoint)) {
+      if ((checkpoint.version() > max_log_version || IsAfterLog(checkpoint, log)) &&
+          !checkpoint.is_diverged() && ContainsCheckpoint(summary->history(), checkpoint)) {
         checkpoints.emplace(node, &checkpoint);
       }
     }
@@ -95,12 +86,27 @@ auto GetRank(const Checkpoint& checkpoint) {
                     DecodePosition(checkpoint.history().last_position()));
 }
 
+// Adds the versions above `log_version` and below `base_version`. A log accepts a restore if each
+// lost range starts two versions after the end of the previous one, also in release 0.2.0. So a
+// range in that position is split in two, or omitted if its one version cannot be the gap of a
+// recovery.
+void AddUnreadableVersions(wire::LostVersions& lost_versions, Version log_version,
+                           Version base_version) {
+  if (const Version gap_end = GetGapEnd(lost_versions); log_version <= gap_end) {
+    if (base_version <= gap_end + 2) return;
+    AddLostVersions(lost_versions, log_version, gap_end + 2);
+    log_version = gap_end + 1;
+  }
+  AddLostVersions(lost_versions, log_version, base_version);
+}
+
 }  // namespace
 
 std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
-                                                         const Survivors& survivors) {
+                                                         const Survivors& survivors,
+                                                         uint64_t max_log_version) {
   wire::StoredLogSummary log = source.log();
-  const auto checkpoints = ListLaterCheckpoints(survivors, log);
+  const auto checkpoints = ListLaterCheckpoints(survivors, log, max_log_version);
   const Checkpoint* base = nullptr;
   for (const auto& [node, checkpoint] : checkpoints) {
     if ((base == nullptr || GetRank(*checkpoint) > GetRank(*base)) &&
@@ -126,19 +132,38 @@ std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySu
   return log;
 }
 
+// Only a cluster without updates accepts a restore. A recovery may have raised its version.
+void CheckRestoreWouldBeRecorded(const wire::DirectorySummary& source) {
+  const wire::StoredLogSummary& log = source.log();
+  const bool may_have_no_update =
+      log.last_version() == 0 ||
+      std::ranges::any_of(log.history().timelines(), [](const wire::Timeline& timeline) {
+        return timeline.forced_count() == 1 && timeline.base_epoch_version() == 0;
+      });
+  if (!may_have_no_update || log.placement().protocol_version() >= kProtocolVersion7) return;
+  throw InputError(fmt::format(
+      "the most recent log, of node {}, is readable only through version {}, and the later slot "
+      "checkpoints precede protocol version 7, so they do not show whether they are "
+      "of an unfinished restore. If `spantree restore` was interrupted in this cluster, restore "
+      "the backup into a new cluster. Otherwise continue the checkpoints with --accept-checkpoints",
+      source.node().id(), log.last_version()));
+}
+
 // The leader of a later term may have replaced the entries that `log` does not show as committed.
 uint64_t FindCatalogVersion(const wire::StoredLogSummary& log, const wire::StoredLogSummary& base) {
   const auto get_leader_key = [](const wire::History& history) {
     return std::pair(GetLastTimeline(history).id(), history.last_position().term());
   };
   const bool has_same_leader = get_leader_key(log.history()) == get_leader_key(base.history());
-  return has_same_leader ? log.last_version() : log.committed_version();
+  return std::min(has_same_leader ? log.last_version() : log.committed_version(),
+                  base.last_version());
 }
 
 void CheckLogReachesCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
                                 bool is_chosen) {
   const NodeId node = source.node().id();
-  const auto checkpoints = ListLaterCheckpoints(survivors, source.log());
+  const auto checkpoints =
+      ListLaterCheckpoints(survivors, source.log(), source.log().last_version());
   const auto is_within_restore = [&](const Checkpoint* checkpoint) {
     return IsWithinRestore(checkpoint->version(), checkpoints);
   };
@@ -219,10 +244,8 @@ std::string CreateBaseSnapshot(FileSystem& files, const wire::RecoveryPlan& plan
   // The unreadable entries may have included a restore or a recovery.
   wire::LostVersions& lost_versions = *snapshot.mutable_restore()->mutable_lost_versions();
   *lost_versions.mutable_ranges() = state.GetBounds().lost_versions().ranges();
-  AddLostVersions(lost_versions, state.last_header().epoch_version, header.version);
+  AddUnreadableVersions(lost_versions, state.last_header().epoch_version, header.version);
   lost_versions.set_clock_offset(EstimateClockOffset(plan, lost_versions.clock_offset()));
-  // These ranges can equal those of a log without updates, which would accept a restore.
-  snapshot.mutable_restore()->set_stored_update_count(header.version.value);
   return snapshot.SerializeAsString();
 }
 

@@ -10,9 +10,14 @@ namespace spantree {
 
 // Returns the summary of a log that ends at the newest such state after the log of `source`, or
 // nullopt if there is none. A state of a later leader follows that log's uncommitted entries,
-// whatever their versions.
+// whatever their versions. So does every state after `max_log_version`.
 std::optional<wire::StoredLogSummary> FindCheckpointBase(const wire::DirectorySummary& source,
-                                                         const Survivors& survivors);
+                                                         const Survivors& survivors,
+                                                         uint64_t max_log_version);
+
+// Throws InputError if a restore can have started after the end of the log of `source`, and
+// checkpoints of the active protocol version would not show that it is unfinished.
+void CheckRestoreWouldBeRecorded(const wire::DirectorySummary& source);
 
 // Returns the last version of `log` whose writes `base`, a result of FindCheckpointBase, contains.
 uint64_t FindCatalogVersion(const wire::StoredLogSummary& log, const wire::StoredLogSummary& base);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "io/supported_protocols.h"
 #include "raft/history.h"
 #include "raft/members.h"
 
@@ -110,6 +111,33 @@ bool HasSeenDiscardingRecovery(const wire::DirectorySummary& survivor,
   return std::ranges::any_of(ListCommittedHistories(survivor), discards_entries) ||
          (FindMaxFirstReleaseRecoveryCount(survivor) > log.first_release_recovery_count() &&
           !IsOfSameOfflineRecovery(survivor.history(), log));
+}
+
+bool MayHaveReplacedEntries(const wire::History& committed, const wire::History& log) {
+  if (GetGenerationId(committed) != GetGenerationId(log)) return false;
+  const uint64_t common = FindLastCommonTimeline(committed, log);
+  const bool has_last_timeline = common == GetLastTimeline(log).number();
+  const LogPosition end = GetTimelineEnd(committed, common);
+  const LogPosition last = DecodePosition(log.last_position());
+  if (!FindNextTimeline(committed, common)) return has_last_timeline && end.term > last.term;
+  return !has_last_timeline || end.term != last.term || end.index < last.index;
+}
+
+// Before protocol version 7, a witness can have the false claim of a deposed leader. The history of
+// a checkpoint beyond the last delta of `source` includes a later delta, so it is no such claim.
+bool HasSeenCommitOfLog(const wire::DirectorySummary& survivor,
+                        const wire::StoredLogSummary& source) {
+  const wire::History& log = source.history();
+  const auto proves_commit = [&](const wire::History& history) {
+    return !log.timelines().empty() && GetGenerationId(history) == GetGenerationId(log) &&
+           IsPrefixOfSource(log, history) && !MayHaveReplacedEntries(history, log);
+  };
+  const bool trusts_witnesses = source.placement().protocol_version() >= kProtocolVersion7;
+  return (trusts_witnesses && proves_commit(survivor.history())) ||
+         std::ranges::any_of(survivor.slot_checkpoints(), [&](const auto& checkpoint) {
+           return (trusts_witnesses || checkpoint.version() > source.last_epoch_version()) &&
+                  proves_commit(checkpoint.history());
+         });
 }
 
 }  // namespace spantree

@@ -26,4 +26,12 @@ bool HasSeenLostEntries(const wire::DirectorySummary& survivor,
 bool HasSeenDiscardingRecovery(const wire::DirectorySummary& survivor,
                                const wire::StoredLogSummary& source);
 
+// True if `committed` shows a later election in the generation of `log`, and does not show that it
+// has kept all entries of `log`. Only the start of a timeline records the entries that were kept.
+bool MayHaveReplacedEntries(const wire::History& committed, const wire::History& log);
+
+// True if the files of `survivor` prove that all entries of `source` are committed.
+bool HasSeenCommitOfLog(const wire::DirectorySummary& survivor,
+                        const wire::StoredLogSummary& source);
+
 }  // namespace spantree

@@ -87,20 +87,32 @@ const wire::DirectorySummary& SelectSource(const Survivors& survivors,
   });
 }
 
-// Replaces the log of `source` if it ends before the checkpoints of all slots at one version.
-// Checkpoints of different versions are no state of the graph, so an intact log is then continued.
+// A log records a commit only with a later entry, so other files can show more.
+void RecordWitnessedCommit(wire::StoredLogSummary& log, const Survivors& survivors) {
+  const auto has_seen_commit = [&](const auto* each) { return HasSeenCommitOfLog(*each, log); };
+  if (std::ranges::none_of(survivors | std::views::values, has_seen_commit)) return;
+  *log.mutable_committed_history() = log.history();
+  log.set_committed_version(log.last_version());
+  log.clear_unbound_delta();
+}
+
+// Replaces the log of `source` if it, or its prefix through `max_log_version`, ends before the
+// checkpoints of all slots at one version. Checkpoints of different versions are no state of the
+// graph, so an intact log is then continued.
 void ContinueLaterCheckpoints(wire::DirectorySummary& source, const Survivors& survivors,
-                              const RecoveryOptions& options, wire::RecoveryPlan& plan) {
+                              const RecoveryOptions& options, uint64_t max_log_version,
+                              wire::RecoveryPlan& plan) {
   const bool are_logs_intact =
       std::ranges::all_of(survivors | std::views::values,
                           [](const auto* each) { return each->log_corruption().empty(); });
   if (are_logs_intact && options.prefers_intact_log) return;
   const bool is_chosen = options.source_node && source.log().history().last_position().index() > 0;
-  auto base = is_chosen ? std::nullopt : FindCheckpointBase(source, survivors);
+  auto base = is_chosen ? std::nullopt : FindCheckpointBase(source, survivors, max_log_version);
   if (!base) {
     if (!are_logs_intact) CheckLogReachesCheckpoints(source, survivors, is_chosen);
     return;
   }
+  if (!options.accepts_checkpoints) CheckRestoreWouldBeRecorded(source);
   plan.set_catalog_version(FindCatalogVersion(source.log(), *base));
   *source.mutable_log() = *std::move(base);
 }
@@ -195,6 +207,38 @@ void DistrustLastDelta(const wire::StoredLogSummary& log, wire::RecoveryPlan& pl
       std::min(version, log.last_epoch_version()));
 }
 
+// A member stores a write before the delta of its epoch, so slots can have checkpointed versions
+// that the log has only as updates. If those are committed, the generation starts with an epoch at
+// the last such version. Its delta is unknown, so the forest is recomputed.
+void AddEpochOfCheckpoints(const Survivors& survivors, wire::RecoveryPlan& plan) {
+  wire::Timeline& start = *plan.mutable_history()->mutable_timelines()->rbegin();
+  uint64_t epoch_version = start.base_epoch_version();
+  start.set_base_epoch_version(std::max(epoch_version, plan.committed_version()));
+  for (const auto& [node, summary] : survivors) {
+    for (const wire::SlotCheckpointSummary& checkpoint : summary->slot_checkpoints()) {
+      if (IsContinued(checkpoint, plan.history()))
+        epoch_version = std::max(epoch_version, checkpoint.version());
+    }
+  }
+  start.set_base_epoch_version(epoch_version);
+  plan.set_rebuilds_forest(true);
+}
+
+// Returns a plan with the history that continues `source`, whose log it may replace.
+wire::RecoveryPlan PlanHistory(wire::DirectorySummary& source, const Survivors& survivors,
+                               const RecoveryOptions& options, uint64_t max_log_version) {
+  wire::RecoveryPlan plan;
+  ContinueLaterCheckpoints(source, survivors, options, max_log_version, plan);
+  if (!options.source_node) CheckSourceIsUnambiguous(source, survivors);
+  const wire::StoredLogSummary& log = source.log();
+  *plan.mutable_history() = CreateHistory(log, survivors, options);
+  RecordLostNodes(log.placement(), survivors, plan);
+  plan.set_committed_version(log.committed_version());
+  if (MayHaveForeignDelta(log, survivors, options, plan)) DistrustLastDelta(log, plan);
+  if (!CanLoadAllSlots(log, survivors, plan.history())) AddEpochOfCheckpoints(survivors, plan);
+  return plan;
+}
+
 }  // namespace
 
 wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summaries,
@@ -202,16 +246,17 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   SPANTREE_CHECK(options.generation_id != 0, "summary_count={}", summaries.size());
   const Survivors survivors = IndexSummaries(summaries);
   wire::DirectorySummary source = SelectSource(survivors, options.source_node);
-  wire::RecoveryPlan plan;
-  ContinueLaterCheckpoints(source, survivors, options, plan);
-  if (!options.source_node) CheckSourceIsUnambiguous(source, survivors);
+  RecordWitnessedCommit(*source.mutable_log(), survivors);
   const wire::StoredLogSummary& log = source.log();
+  wire::RecoveryPlan plan = PlanHistory(source, survivors, options, log.last_version());
+  if (!plan.has_catalog_version() && !CanLoadAllSlots(log, survivors, plan.history())) {
+    // The checkpoints can be of a later timeline, or within a delta that the plan distrusts.
+    source.mutable_log()->set_committed_version(plan.committed_version());
+    plan = PlanHistory(source, survivors, options,
+                       std::min(log.last_epoch_version(), plan.committed_version()));
+  }
   plan.set_generation_id(options.generation_id);
   plan.set_source_node(source.node().id());
-  *plan.mutable_history() = CreateHistory(log, survivors, options);
-  RecordLostNodes(log.placement(), survivors, plan);
-  plan.set_committed_version(log.committed_version());
-  if (MayHaveForeignDelta(log, survivors, options, plan)) DistrustLastDelta(log, plan);
   PlanMap(AssignSlotCheckpoints(source, survivors, plan), survivors, options, plan);
   plan.set_has_only_new_addresses(std::ranges::all_of(
       plan.placement().nodes(),

@@ -30,6 +30,9 @@ struct RecoveryOptions {
   std::optional<NodeId> source_node;
   // Continues an intact log even if the checkpoints of all slots are ahead of it.
   bool prefers_intact_log = false;
+  // The operator states that no restore is unfinished, which checkpoints of protocol version 6 do
+  // not record.
+  bool accepts_checkpoints = false;
   std::map<NodeId, wire::PeerAddress> new_addresses;  // Of the survivors that move.
 };
 

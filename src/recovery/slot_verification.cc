@@ -17,13 +17,6 @@ namespace {
 
 using Checkpoint = wire::SlotCheckpointSummary;
 
-bool IsContinued(const Checkpoint& checkpoint, const wire::History& history) {
-  const CheckpointHeader header{Epoch(checkpoint.epoch()), Version(checkpoint.version())};
-  return checkpoint.is_diverged()
-             ? CanRestoreCheckpoint(history, checkpoint.history(), header)
-             : ContainsState(history, checkpoint.history(), header.epoch, header.version);
-}
-
 uint32_t GetSlotCount(const Checkpoint& checkpoint, const wire::Placement& placement) {
   return checkpoint.slot_count() > 0 ? checkpoint.slot_count() : GetFoundingSlotCount(placement);
 }
@@ -92,15 +85,17 @@ void CheckEverySlotHasCheckpoint(const wire::DirectorySummary& source, const Sur
                   source.log().last_epoch_version(), fmt::join(missing_slots, ", "), other_remedy));
 }
 
+bool HasAllCheckpoints(const wire::StoredLogSummary& log, const Survivors& survivors,
+                       const wire::History& history) {
+  return std::ranges::none_of(FindUsableCheckpoints(log, survivors, history),
+                              [](const CheckpointsByNode& slot) { return slot.empty(); });
+}
+
 // Around a change of the slot count, the survivors may have all slots of the other count only.
 // Returns `log` with a map of a complete count, or unchanged if there is none.
 wire::StoredLogSummary SelectSlotCount(const wire::StoredLogSummary& log,
                                        const Survivors& survivors, const wire::History& history) {
-  const auto is_complete = [&](const wire::StoredLogSummary& candidate) {
-    return std::ranges::none_of(FindUsableCheckpoints(candidate, survivors, history),
-                                [](const CheckpointsByNode& slot) { return slot.empty(); });
-  };
-  if (is_complete(log)) return log;
+  if (HasAllCheckpoints(log, survivors, history)) return log;
   std::set<uint32_t> slot_counts;
   for (const auto& [node, summary] : survivors) {
     for (const Checkpoint& checkpoint : summary->slot_checkpoints())
@@ -113,7 +108,7 @@ wire::StoredLogSummary SelectSlotCount(const wire::StoredLogSummary& log,
     placement.clear_slots();
     for (uint32_t index = 0; index < slot_count; ++index)
       *placement.add_slots() = FindSlotReplicas(log.placement(), Slot(index, slot_count));
-    if (is_complete(candidate)) return candidate;
+    if (HasAllCheckpoints(candidate, survivors, history)) return candidate;
   }
   return log;
 }
@@ -126,6 +121,19 @@ void AddReplicas(const CheckpointsByNode& checkpoints, wire::ReplicaSet& replica
 }
 
 }  // namespace
+
+bool IsContinued(const Checkpoint& checkpoint, const wire::History& history) {
+  const CheckpointHeader header{Epoch(checkpoint.epoch()), Version(checkpoint.version())};
+  return checkpoint.is_diverged()
+             ? CanRestoreCheckpoint(history, checkpoint.history(), header)
+             : ContainsState(history, checkpoint.history(), header.epoch, header.version);
+}
+
+bool CanLoadAllSlots(const wire::StoredLogSummary& log, const Survivors& survivors,
+                     const wire::History& history) {
+  return !log.has_min_checkpoint_version() ||
+         HasAllCheckpoints(SelectSlotCount(log, survivors, history), survivors, history);
+}
 
 wire::Placement AssignSlotCheckpoints(const wire::DirectorySummary& source,
                                       const Survivors& survivors, wire::RecoveryPlan& plan) {

@@ -6,6 +6,13 @@
 
 namespace spantree {
 
+// True if a node with `history` would load `checkpoint`, unless the log is truncated beyond it.
+bool IsContinued(const wire::SlotCheckpointSummary& checkpoint, const wire::History& history);
+
+// True if every slot can be loaded in the generation of `history`, which continues `log`.
+bool CanLoadAllSlots(const wire::StoredLogSummary& log, const Survivors& survivors,
+                     const wire::History& history);
+
 // Returns the map of `source`, in which each slot has a replica on a survivor that can load it. The
 // slot count differs if only the checkpoints of another count are complete.
 //

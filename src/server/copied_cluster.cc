@@ -68,6 +68,7 @@ wire::RecoveryPlan PlanLocalRecovery(const path& directory, const Memberships& m
   RecoveryOptions options = CreateRecoveryOptions();
   // A copy of running nodes can have checkpoints that were written after its logs were copied.
   options.prefers_intact_log = true;
+  options.accepts_checkpoints = true;  // StorePlanIfNeeded refuses every plan that continues them.
   const wire::Placement& placement = GetNewestPlacement(memberships);
   std::vector<wire::DirectorySummary> summaries;
   for (const auto& [index, membership] : memberships) {

@@ -105,6 +105,27 @@ TEST_F(ApplyTest, PowerLossAtEachStepOfTheReplacementOfALogByCheckpoints) {
   EXPECT_TRUE(bounds.lost_versions.CheckVersion(Version(3)));
 }
 
+TEST_F(ApplyTest, PowerLossAtEachStepOfAddingTheEpochOfCheckpoints) {
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.TruncateAll();
+  for (const uint64_t link_id : {2, 3}) ASSERT_TRUE(cluster.Write(MakeWrite(link_id)));
+  cluster.world().RunFor(std::chrono::milliseconds(100));
+  cluster.StopForRecovery();
+  const wire::StoredLogSummary log = cluster.ReadSummary(0).log();
+  for (const int slot_index : {0, 1, 2}) {
+    WriteCheckpoint(
+        *GetDisk(0).OpenDirectory(ServiceKind::kShard),
+        fmt::format("slot-{}.checkpoint", slot_index), {Epoch(0), Version(2)},
+        [](const BlockSink&) {}, log.history());
+  }
+  CheckPowerLosses(0, cluster.MakePlan({0}));
+  ASSERT_TRUE(StartNodes({0}));
+  const LogBounds bounds = cluster.ReadBounds().value();
+  EXPECT_EQ(bounds.last_epoch_version, Version(2));
+  EXPECT_EQ(bounds.truncated_epoch, Epoch(log.last_epoch() + 1));
+  EXPECT_FALSE(bounds.lost_versions.CheckVersion(Version(2)));
+}
+
 TEST_F(ApplyTest, PowerLossAtEachStepKeepsTheFilesThatTheSourceLacks) {
   StopWithOutdatedNode();
   for (const NodeId node : {0, 1}) WriteForestCheckpoint(node, cluster.ReadSummary(node).history());

@@ -114,7 +114,9 @@ TEST_F(PlanTest, LogWithoutAReadableEntryNeedsCheckpointsOfOneVersion) {
   EXPECT_THAT([&] { cluster.MakePlan({1}); }, IsRefusedWith("has no readable entry"));
   EXPECT_THAT([&] { cluster.MakePlan({1}, {.source_node = 1}); },
               IsRefusedWith("has no readable entry"));
-  const wire::RecoveryPlan plan = cluster.MakePlan({1, 2});
+  // The map of this fixture has no protocol version.
+  EXPECT_THAT([&] { cluster.MakePlan({1, 2}); }, IsRefusedWith("--accept-checkpoints"));
+  const wire::RecoveryPlan plan = cluster.MakePlan({1, 2}, {.accepts_checkpoints = true});
   EXPECT_EQ(plan.kept_version(), 2);
   EXPECT_EQ(plan.catalog_version(), 0);
   // The intact log of node 0 ends before the checkpoints.
@@ -208,6 +210,30 @@ TEST_F(UncommittedTailTest, IsContinuedIfNoLeaderCanHaveReplacedIt) {
   }
 }
 
+TEST_F(UncommittedTailTest, IsContinuedIfAnotherSurvivorHasSeenItsCommit) {
+  const wire::History later_history = MakeHistory({log_end.term + 1, log_end.index + 9});
+  *summaries[0].mutable_history() = MakeHistory({log_end.term, log_end.index + 2});
+  summaries[0].mutable_log()->set_min_checkpoint_version(1);
+  for (auto& checkpoint : *summaries[1].mutable_slot_checkpoints()) checkpoint.clear_epoch();
+  // A deposed leader of release 0.2.0 can have made that claim.
+  EXPECT_EQ(MakePlan(/*last_version=*/3, later_history).kept_version(), 2);
+  summaries[0].mutable_log()->mutable_placement()->set_protocol_version(7);
+  const wire::RecoveryPlan plan = MakePlan(/*last_version=*/3, later_history);
+  EXPECT_EQ(plan.kept_version(), 3);
+  EXPECT_FALSE(plan.has_catalog_version());
+
+  *summaries[0].mutable_history() = MakeHistory({log_end.term, log_end.index + 1});
+  EXPECT_EQ(MakePlan(/*last_version=*/3, later_history).kept_version(), 2);
+}
+
+TEST_F(UncommittedTailTest, CheckpointsOfALaterTimelineReplaceALogThatHasNoOthers) {
+  summaries[0].mutable_log()->set_min_checkpoint_version(1);
+  const wire::RecoveryPlan plan =
+      MakePlan(/*last_version=*/3, MakeRestartedHistory(log_end.index + 2));
+  EXPECT_EQ(plan.kept_version(), 2);
+  EXPECT_EQ(plan.catalog_version(), 2);
+}
+
 TEST_F(PlanTest, CheckpointsBeforeTheEndOfARestoreAreNotContinued) {
   StopWithOutdatedNode();
   for (const uint32_t slot_index : {0, 1, 2}) WriteSlotCheckpoint(1, slot_index, /*version=*/2);
@@ -217,6 +243,7 @@ TEST_F(PlanTest, CheckpointsBeforeTheEndOfARestoreAreNotContinued) {
     // The other checkpoints are from before protocol version 7.
     summaries[0].mutable_slot_checkpoints(1)->mutable_history()->set_restored_version(
         restored_version);
+    summaries[0].mutable_log()->mutable_placement()->set_protocol_version(7);
     return PlanRecovery(summaries, {.generation_id = 7});
   };
   EXPECT_EQ(make_plan(2).kept_version(), 2);

@@ -2,9 +2,10 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster_processes import run_command
+from cluster_processes import PREVIOUS_RELEASE_BINARY, run_command
 from fault_cluster import make_put, wait_for_result
 from test_backup_commands import run_proxy, start_with_link
 
@@ -22,6 +23,14 @@ def write_links_and_wait_for_truncation(cluster):
         f"the log is truncated at version {version}",
     )
     return version
+
+
+def read_segments(log_directory):
+    """A truncation can delete a segment after it is listed."""
+    try:
+        return b"".join(path.read_bytes() for path in log_directory.glob("segment-*"))
+    except FileNotFoundError:
+        return b""
 
 
 def check_links_and_write(cluster, node):
@@ -70,6 +79,47 @@ def test_recovery_continues_checkpoints_after_the_end_of_a_lagging_log(make_clus
     report = cluster.recover_nodes([lagging_node, shard_node])
     check_links_and_write(cluster, lagging_node)
     assert f"the links of version {version} are kept" in report
+
+
+@pytest.mark.parametrize("is_previous_release", [False, True])
+def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previous_release):
+    """Release 0.2.0 can run before and after the recovery, which this release always makes."""
+    shard_node = 3
+    cluster = make_cluster(4, FLAGS, uses_proxy=False)
+    if is_previous_release:
+        cluster.binary = str(PREVIOUS_RELEASE_BINARY)
+    for node in range(4):
+        cluster.node_flags[node] = ["--role", "forest+shard" if node == shard_node else "log"]
+    cluster.start_and_wait(range(4))
+    cluster.wait_until_settled()
+    write_links_and_wait_for_truncation(cluster)
+    member = max({1, 2} - {cluster.find_leader(0)})
+    log_directory = cluster.get_data_directory(member) / "log"
+    session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
+    cluster.pause_node(shard_node)
+    target = f"/v1/updates?names=true&session={session}&sequence=1"
+    body = {"updates": [make_put(LINK_COUNT, "Bonn", "Kiel", 3)]}
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(cluster.send_request, 0, target, body)
+        wait_for_result(
+            lambda: b"Kiel" in read_segments(log_directory), f"node {member} has the write"
+        )
+        cluster.kill_nodes([member])
+        cluster.resume_node(shard_node)
+        write.result()
+    version = wait_for_result(
+        lambda: cluster.send_request(0, target, body)[1].get("version"), "the write is acknowledged"
+    )
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] == version,
+        f"the log is truncated at version {version}",
+    )
+    cluster.kill_nodes(range(4))
+
+    cluster.recover_nodes([member, shard_node])
+    tree = cluster.fetch_json(shard_node, f"/v1/tree?min_version={version}")
+    assert tree["total_cost"] == str(2 * LINK_COUNT + 3)
+    assert "Bonn" in cluster.run_command("export", "--graph", nodes=[shard_node]).stdout
 
 
 def test_site_names_return_with_the_next_write_that_uses_them(make_cluster):

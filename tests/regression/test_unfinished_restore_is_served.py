@@ -5,17 +5,24 @@ import subprocess
 import time
 
 import pytest
+from cluster_processes import PREVIOUS_RELEASE_BINARY
 from fault_cluster import wait_for_result
 from test_backup_commands import is_update_request, run_proxy
 
 LINK_COUNT = 40_000  # A request of 30,000 links, and one of 10,000.
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_unfinished_restore_stays_unreadable(make_cluster, tmp_path, is_damaged):
+@pytest.mark.parametrize(
+    ("is_damaged", "is_previous_release"), [(False, False), (True, False), (True, True)]
+)
+def test_unfinished_restore_stays_unreadable(
+    make_cluster, tmp_path, is_damaged, is_previous_release
+):
     source = make_cluster(1, uses_proxy=False)
     target = make_cluster(1, ["--checkpoint-interval", 0.5], uses_proxy=False)
     for cluster in (source, target):
+        if is_previous_release:
+            cluster.binary = str(PREVIOUS_RELEASE_BINARY)
         cluster.start_and_wait([0])
     rows = "".join(f"{index},{index},{index + 1},1\n" for index in range(1, LINK_COUNT + 1))
     (tmp_path / "links.csv").write_text(f"link_id,site_a,site_b,cost\n{rows}")

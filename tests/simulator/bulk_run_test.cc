@@ -88,6 +88,26 @@ TEST(BulkRunTest, OpenRunEndsAtTheVersionGapOfAForcedRecovery) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, RecoveryKeepsARunWhoseDeltaOnlyLostMembersHave) {
+  BulkScenario scenario;
+  scenario.WaitUntilTruncated(scenario.ReadTree().version);
+  scenario.world().RunFor(1s);
+  const NodeId follower = (scenario.monitor().status().leader + 1) % 3;
+  const Version version = scenario.StoreNewLinks(20);
+  scenario.world().RunFor(1s);
+  scenario.GetMachine(follower).Crash();
+  scenario.WaitUntilVisible(version, kProgressTimeout);
+  scenario.WaitUntilTruncated(version);
+  std::set<NodeId> survivors = {follower};
+  for (NodeId node = kFirstForest; node < kNodeCount; ++node) survivors.insert(node);
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).CutPower();
+  const wire::RecoveryPlan plan = RecoverNodes(scenario.cluster(), survivors);
+  EXPECT_TRUE(plan.rebuilds_forest());
+  EXPECT_FALSE(plan.has_catalog_version());
+  scenario.CommitRandomRequests(2);
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, NodeIsNotReadyOnSlotReportsFromBeforeTheRun) {
   BulkScenario scenario;
   const auto check_readiness = [&] {

@@ -25,8 +25,6 @@ wire::RecoveryPlan CreateRecoveryPlan(SimulatedCluster& cluster, const std::set<
     SPANTREE_CHECK(!cluster.GetMachine(node).IsUp(), "node={} holds its directory's lock", node);
     summaries.push_back(ReadDiskSummary(cluster.GetMachine(node).disk()));
   }
-  // The model follows the continued log, and cannot combine its catalog with later links.
-  options.prefers_intact_log = true;
   options.generation_id = cluster.random().DrawBits() | 1;
   if (options.unix_time_ms == 0) options.unix_time_ms = cluster.GetMachine(0).GetUnixTimeMs();
   wire::RecoveryPlan plan = PlanRecovery(summaries, options);

@@ -1,4 +1,5 @@
 // The rules of tests/model/offline_recovery.pml, on the production code.
+#include "io/checkpoint_file.h"
 #include "simulator/recovery_scenario.h"
 
 namespace spantree::sim {
@@ -212,7 +213,8 @@ TEST(OfflineRecoveryTest, LateSurvivorLoadsNoCheckpointWithALostWrite) {
   scenario.world().RunFor(2s);
   scenario.StopNodes({1, 2, 3, 5});
   scenario.cluster().SetUncheckedNodes({1, 2});
-  const wire::RecoveryPlan plan = scenario.CreatePlan({0, 3, 4, 5});
+  const wire::RecoveryPlan plan =
+      CreateRecoveryPlan(scenario.cluster(), {0, 3, 4, 5}, {.source_node = 0});
   EXPECT_GT(plan.max_seen_version(), plan.kept_version());
   scenario.ApplyPlanAndStart({0, 3, 4}, plan);
   scenario.CommitRandomRequests(5);
@@ -231,6 +233,123 @@ TEST(OfflineRecoveryTest, SlotWithoutACheckpointIsRefused) {
               ThrowsMessage<InputError>(HasSubstr("slots 0")));
   RecoverNodes(scenario.cluster(), {0, 2});
   scenario.CheckFinalState();
+}
+
+// A log member stops with writes that have no delta. Shard node 4 then checkpoints its two slots at
+// different versions before the last write. Only these two nodes and the forest node survive.
+class MissingDeltaScenario : public RecoveryScenario {
+ public:
+  MissingDeltaScenario(uint32_t protocol_version, bool is_leader_stopped)
+      : RecoveryScenario(MakeConfig(protocol_version)) {
+    const Version base_version = CommitRandomRequests(2);
+    WaitUntilTruncated(base_version);
+    world().RunFor(1s);
+    const NodeId leader = monitor().status().leader;
+    member = is_leader_stopped ? leader : (leader + 1) % 3;
+    for (const NodeId node : {4, 5}) GetMachine(node).Pause();
+    StartWrites(leader, 30);
+    world().RunFor(700ms);
+    GetMachine(member).Crash();
+    for (const NodeId node : {4, 5}) GetMachine(node).Resume();
+
+    const uint64_t first_version = WaitForCheckpoint(/*slot=*/0, base_version.value);
+    const std::string first_file = CopyDisk(4)[ServiceKind::kShard].at("slot-0.checkpoint");
+    checkpoint_version = WaitForCheckpoint(/*slot=*/1, first_version);
+    for (NodeId node = 0; node < 6; ++node) GetMachine(node).Crash();
+    DiskImage image = CopyDisk(4);
+    image[ServiceKind::kShard]["slot-0.checkpoint"] = first_file;
+    ReplaceDisk(4, image);
+  }
+
+  NodeId member = 0;
+  uint64_t checkpoint_version = 0;
+
+ private:
+  static ClusterConfig MakeConfig(uint32_t protocol_version) {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 2));
+    config.options.max_epoch_updates = 1;
+    config.options.min_backlog_limit_epochs = 10'000;
+    config.options.checkpoint_interval_updates = 2;
+    config.protocol_version = protocol_version;
+    return config;
+  }
+
+  // Returns the first version above `previous_version` that node 4 stores for `slot`.
+  uint64_t WaitForCheckpoint(uint32_t slot, uint64_t previous_version) {
+    uint64_t version = 0;
+    WaitUntil("the slot has a later checkpoint", [&] {
+      const auto files = GetMachine(4).disk().OpenDirectory(ServiceKind::kShard);
+      const auto reader = CheckpointReader::Open(*files, fmt::format("slot-{}.checkpoint", slot));
+      version = reader->header().version.value;
+      return version > previous_version;
+    });
+    return version;
+  }
+};
+
+TEST(OfflineRecoveryTest, LogWithoutTheDeltasOfTheCheckpointsKeepsAllItsWrites) {
+  // The checkpoints of the leader's successor prove no commit, but the leader's witness does.
+  for (const auto& [protocol_version, is_leader_stopped] :
+       {std::pair(6, false), std::pair(7, false), std::pair(7, true)}) {
+    SCOPED_TRACE(fmt::format("protocol={} is_leader={}", protocol_version, is_leader_stopped));
+    MissingDeltaScenario scenario(protocol_version, is_leader_stopped);
+    const NodeList survivors = {scenario.member, 3, 4};
+    const wire::RecoveryPlan plan = scenario.CreatePlan(survivors);
+    ASSERT_GT(plan.kept_version(), scenario.checkpoint_version);
+    EXPECT_EQ(plan.committed_version(), plan.kept_version());
+    EXPECT_FALSE(plan.has_catalog_version());
+    scenario.ApplyPlanAndStart(survivors, plan);
+    scenario.CommitRandomRequests(2);
+    EXPECT_TRUE(scenario.Export(3, Version(scenario.checkpoint_version)));
+    scenario.CheckAllLinks();
+    scenario.client().history().CheckNothingLost();
+  }
+}
+
+// A random log member stops during writes. It survives with the forest node and one shard node,
+// whose checkpoints have every acknowledged write. Returns the first plan.
+wire::RecoveryPlan RecoverFromRandomLaggingLog(uint64_t seed) {
+  RecoveryScenario scenario(MakeScenarioConfig(MakeSeparateRoles(3, 1, 2)), seed);
+  Random& random = scenario.cluster().random();
+  if (random.DrawBool(0.8)) scenario.WaitUntilTruncated(scenario.CommitRandomRequests(2));
+  scenario.world().RunFor(random.DrawDuration({}, 1s));
+  const auto member = static_cast<NodeId>(random.DrawBelow(3));
+  const NodeList paused_nodes = random.DrawBool() ? NodeList{4, 5} : NodeList();
+  for (const NodeId node : paused_nodes) scenario.GetMachine(node).Pause();
+  for (uint64_t write_count = random.DrawBetween(1, 4); write_count > 0; --write_count) {
+    scenario.StartWrites(3, 1);
+    scenario.world().RunFor(random.DrawDuration({}, random.DrawElement({2ms, 20ms, 300ms})));
+  }
+  scenario.StopNodes({member});
+  for (const NodeId node : paused_nodes) scenario.GetMachine(node).Resume();
+  scenario.CommitRandomRequests(random.DrawElement({0, 0, 2}));
+  scenario.world().RunFor(10s);
+  scenario.WaitUntilTruncated(scenario.ReadTree().version);
+  scenario.StopNodes({0, 1, 2, 5});
+
+  wire::RecoveryPlan plan = RecoverNodes(scenario.cluster(), {member, 3, 4});
+  if (random.DrawBool(0.3)) {
+    scenario.world().RunFor(random.DrawDuration({}, 4s));
+    RecoverNodes(scenario.cluster(), {member, 3, 4});
+  }
+  scenario.cluster().SetUncheckedNodes({(member + 1) % 3, (member + 2) % 3, 5});
+  scenario.CommitRandomRequests(2);
+  scenario.CheckAllLinks();
+  scenario.client().history().CheckNothingLost();
+  return plan;
+}
+
+TEST(OfflineRecoveryTest, LaggingLogLosesNoCheckpointedWrite) {
+  int replaced_log_count = 0;
+  int added_epoch_count = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const wire::RecoveryPlan plan = RecoverFromRandomLaggingLog(seed);
+    replaced_log_count += plan.has_catalog_version();
+    added_epoch_count += plan.rebuilds_forest();
+  }
+  EXPECT_GT(replaced_log_count, 0);
+  EXPECT_GT(added_epoch_count, 0);
 }
 
 TEST(OfflineRecoveryTest, SessionsEnd) {
