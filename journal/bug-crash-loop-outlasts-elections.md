@@ -12,7 +12,7 @@ A node counts as failed only while most voters have not restarted repeatedly, si
 **Rejected.** A mark in the cluster map. Each boot would need a map revision, which voids the claims for a truncation.
 
 **A replica that is slower than the log** was on the same list, from the entry on [self-healing](self-healing.md). [Catch-up rounds](bug-slow-replica-holds-log.md) had already fixed it, but had only a unit test.
-`StalledReplicaTest.ForestThatIsSlowerThanTheLogIsReplaced` now shows it in a cluster.
+`StalledReplicaTest.ForestThatIsSlowerThanTheLogIsReplaced` now shows it in a cluster, and fails without the rounds.
 
 **Tests.** `RepeatedRestartTest.BootsAreCountedAcrossLeaders` and `RestartingLogMemberTest`. `RollingRestartsAndPowerLossesReplaceNothing` now restarts the log members too.
 

@@ -100,7 +100,7 @@ TEST_F(StalledReplicaTest, SlotThatStaysBehindIsReplaced) {
 }
 
 TEST_F(StalledReplicaTest, ForestThatIsSlowerThanTheLogIsReplaced) {
-  scenario.GetMachine(kForest).SetComputationCost(Computation::kTreeChange, 100ms);
+  scenario.GetMachine(kForest).SetComputationCost(Computation::kTreeChange, 30ms);
   for (const Duration end_time = scenario.world().GetTime() + 5 * kReplacementTimeout;
        scenario.monitor().GetServiceState(kForest, "forest") != "replaced";) {
     ASSERT_LT(scenario.world().GetTime(), end_time);
