@@ -19,4 +19,4 @@ The first test had such a size, and passed without the fix.
 **Not covered.** If the log has never been truncated, the replica replays it instead of recomputing the tree, and that has no such check while no larger node serves.
 Nor has a slot that a recovery assigns to a node without its checkpoint, which also needs an untruncated log.
 
-**Test.** `tests/regression/test_recovery_memory.py`.
+**Test.** `tests/regression/test_recovery_memory.py`. Its `xfail` test shows the replay, which reached 288 MiB at a limit of 100 MiB.

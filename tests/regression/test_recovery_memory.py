@@ -1,6 +1,7 @@
 """A recovery that gives the forest to a survivor with too little memory."""
 
 from fault_cluster import wait_for_result
+from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 
 LINK_COUNT = 700_000  # Each has two sites of its own.
@@ -9,10 +10,11 @@ SURVIVOR, SHARD_NODE, FOREST_NODE, NEW_FOREST_NODE = range(4)
 FOREST_FLAGS = ["--role", "forest", "--memory-limit", "2GiB"]
 
 
-def test_small_survivor_names_its_memory_and_a_new_forest_node_takes_over(make_cluster, tmp_path):
+def start_cluster_with_graph(make_cluster, tmp_path, checkpoint_interval_s):
     rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(LINK_COUNT))
     (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
-    cluster = make_cluster(3, ["--checkpoint-interval", 1], max_node_count=4, uses_proxy=False)
+    flags = ["--checkpoint-interval", checkpoint_interval_s]
+    cluster = make_cluster(3, flags, max_node_count=4, uses_proxy=False)
     cluster.node_flags = {
         SURVIVOR: ["--role", "log", "--memory-limit", "2GiB"],  # The plan selects the largest.
         SHARD_NODE: ["--role", "shard", "--memory-limit", "1GiB"],
@@ -22,22 +24,45 @@ def test_small_survivor_names_its_memory_and_a_new_forest_node_takes_over(make_c
     cluster.start_and_wait(cluster.members)
     result = cluster.run_command("import", tmp_path / "graph.csv")
     assert result.returncode == 0, result.stderr
+    return cluster
+
+
+def recover_with_small_survivor(cluster):
+    cluster.kill_nodes([SURVIVOR, SHARD_NODE, FOREST_NODE])
+    cluster.node_flags[SURVIVOR][-1] = f"{LIMIT_MIB}MiB"
+    cluster.recover_nodes([SURVIVOR, SHARD_NODE], waits=False)
+
+
+def has_refused_or_answered(cluster):
+    status, body = cluster.send_request(SURVIVOR, "/v1/tree")
+    return status == 200 or f"do not fit into its --memory-limit of {LIMIT_MIB}" in str(body)
+
+
+def test_small_survivor_names_its_memory_and_a_new_forest_node_takes_over(make_cluster, tmp_path):
+    cluster = start_cluster_with_graph(make_cluster, tmp_path, checkpoint_interval_s=1)
     wait_for_result(
         lambda: cluster.fetch_json(SURVIVOR, "/v1/status")["truncated_version"] == LINK_COUNT,
         "the log is truncated",
     )
-    cluster.kill_nodes([SURVIVOR, SHARD_NODE, FOREST_NODE])
+    recover_with_small_survivor(cluster)
 
-    cluster.node_flags[SURVIVOR][-1] = f"{LIMIT_MIB}MiB"
-    cluster.recover_nodes([SURVIVOR, SHARD_NODE], waits=False)
-
-    def has_refused_or_answered():
-        status, body = cluster.send_request(SURVIVOR, "/v1/tree")
-        return status == 200 or f"do not fit into its --memory-limit of {LIMIT_MIB}" in str(body)
-
-    wait_for_result(has_refused_or_answered, "the recomputation of the tree ends")
+    wait_for_result(lambda: has_refused_or_answered(cluster), "the recomputation of the tree ends")
     assert read_peak_mib(cluster, SURVIVOR) <= LIMIT_MIB
 
     cluster.start_nodes([NEW_FOREST_NODE])
     assert cluster.fetch_json(NEW_FOREST_NODE, "/v1/tree")["link_count"] == LINK_COUNT
     assert read_peak_mib(cluster, SURVIVOR) <= LIMIT_MIB
+
+
+@mark_known_issue("the replay of the log checks no memory", is_strict=False)
+def test_small_survivor_replays_an_untruncated_log_within_its_limit(make_cluster, tmp_path):
+    cluster = start_cluster_with_graph(make_cluster, tmp_path, checkpoint_interval_s=3600)
+    recover_with_small_survivor(cluster)
+
+    def has_exceeded_limit():
+        return read_peak_mib(cluster, SURVIVOR) > LIMIT_MIB
+
+    wait_for_result(
+        lambda: has_exceeded_limit() or has_refused_or_answered(cluster), "the replay ends"
+    )
+    check_promise(not has_exceeded_limit(), f"the peak is {read_peak_mib(cluster, SURVIVOR)} MiB")
