@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from cluster_processes import TIMEOUT_S, wait_until
+from known_issues import check_promise, mark_known_issue
 from postgres_processes import PostgresServer
 from replicated_table import ReplicatedTable
 from synced_table import INTEGER_TABLE, format_insert
@@ -318,31 +319,30 @@ def test_restore_after_a_lossless_failover_needs_no_decision_about_another_conne
     assert sync.export_links() == sync.read_table_links("TABLE links UNION ALL TABLE other")
 
 
+def stop_node_after_checkpoint(sync):
+    version = str(sync.read_version())
+    wait_until(
+        lambda: str(sync.cluster.client.fetch_json("/v1/status")["truncated_version"]) == version
+        and Path(sync.cluster.nodes[0]["data_dir"], "log", "snapshot").exists(),
+        f"the log is truncated at version {version}",
+    )
+    sync.cluster.kill_node(0)
+
+
 @pytest.mark.parametrize("sync", [(1, "--checkpoint-interval", "0.5")], indirect=True)
 @pytest.mark.parametrize("catalog", ["outdated", "outdated-and-restored", "unreadable"])
 def test_lost_link_that_is_newer_than_the_recovered_offset_is_found(replicated, tmp_path, catalog):
     sync = replicated.sync
     log_directory = Path(sync.cluster.nodes[0]["data_dir"], "log")
-
-    def stop_node_after_checkpoint():
-        version = str(sync.read_version())
-        wait_until(
-            lambda: str(sync.cluster.client.fetch_json("/v1/status")["truncated_version"])
-            == version
-            and (log_directory / "snapshot").exists(),
-            f"the log is truncated at version {version}",
-        )
-        sync.cluster.kill_node(0)
-
     connector = start_following(replicated)
-    stop_node_after_checkpoint()
+    stop_node_after_checkpoint(sync)
     shutil.copytree(log_directory, tmp_path / "outdated_log")
     sync.cluster.restart_node(0)
     with replicated.pause_replication():
         sync.execute_sql(format_insert(60, 60))
         sync.wait_for_slot()
         connector.kill()
-        stop_node_after_checkpoint()
+        stop_node_after_checkpoint(sync)
         replicated.fail_over()
     if catalog == "unreadable":
         (log_directory / "snapshot").write_bytes(b"damaged")
@@ -354,6 +354,63 @@ def test_lost_link_that_is_newer_than_the_recovered_offset_is_found(replicated, 
         sync.cluster.run_json_command("backup", tmp_path / "backup")
         restore_cluster(sync, tmp_path / "backup")
     check_link_is_listed_and_deleted(sync, 60)
+
+
+def check_link_is_listed_or_deleted(sync, link_id):
+    connector = sync.start_connector("--recopy")
+    wait_until(
+        lambda: connector.process.poll() is not None or "following" in connector.read_log(),
+        "the connector follows the table or exits",
+    )
+    if connector.process.poll() is not None:
+        assert "spantree_postgres.unknown_links" in connector.wait_for_error()
+        assert {"id": str(link_id)} in sync.execute_sql(
+            "SELECT id FROM spantree_postgres.unknown_links"
+        )
+        return
+    sync.wait_for_slot()
+    check_promise(str(link_id) not in sync.export_links(), f"the cluster keeps link {link_id}")
+
+
+@mark_known_issue("the image has the same timeline, and is newer than the offset", is_strict=False)
+@pytest.mark.parametrize("sync", [(1, "--checkpoint-interval", "0.5")], indirect=True)
+def test_lost_link_is_found_after_a_reset_to_an_image_and_a_recovery(sync, tmp_path):
+    log_directory = Path(sync.cluster.nodes[0]["data_dir"], "log")
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+    connector = sync.start_connector()
+    sync.verify_state()
+    stop_node_after_checkpoint(sync)
+    shutil.copytree(log_directory, tmp_path / "outdated_log")
+    sync.cluster.restart_node(0)
+    sync.server.stop()
+    shutil.copytree(sync.server.directory, tmp_path / "image")
+    sync.server.start()
+    sync.execute_sql(format_insert(60, 60))
+    sync.verify_state()
+    connector.kill()
+    stop_node_after_checkpoint(sync)
+
+    sync.server.stop()
+    for directory, name in ((sync.server.directory, "image"), (log_directory, "outdated_log")):
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / name, directory)
+    sync.server.start()
+    sync.cluster.recover_nodes([0])
+    check_link_is_listed_or_deleted(sync, 60)
+
+
+@mark_known_issue("a restored cluster without an offset of the source looks like a new one")
+@pytest.mark.parametrize("sync", [(1, "--checkpoint-interval", "0.5")], indirect=True)
+def test_lost_link_is_found_after_a_restore_without_an_offset(replicated, tmp_path):
+    sync = replicated.sync
+    start_following(replicated)
+    lose_transactions(replicated, format_insert(60, 60), kills_connector=True)
+    stop_node_after_checkpoint(sync)
+    Path(sync.cluster.nodes[0]["data_dir"], "log", "snapshot").write_bytes(b"damaged")
+    sync.cluster.recover_nodes([0])
+    sync.cluster.run_json_command("backup", tmp_path / "backup")
+    restore_cluster(sync, tmp_path / "backup")
+    check_link_is_listed_or_deleted(sync, 60)
 
 
 def test_connector_continues_if_a_failover_loses_its_start(replicated):
