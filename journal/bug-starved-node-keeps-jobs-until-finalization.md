@@ -9,4 +9,5 @@
 **Limit.** While both releases run, a starved coordinator keeps its job, and so does a starved leader of 0.2.0 whose voters have the new release. Each release measures what the other no longer reports.
 Moving those would need both mechanisms in one program, for the minutes of a rolling upgrade.
 
-**Test.** `StarvedNodeTest.LeaderAndCoordinatorLoseTheirRoles`, with protocol version 6.
+**Test.** `StarvedNodeTest.LeaderAndCoordinatorLoseTheirRoles`, with protocol version 6. `tests/regression/test_starved_nodes.py` shows the limit for the coordinator as `xfail`.
+A leader of 0.2.0 that was paused for 80 of every 85 ms did pass the leadership on beside two upgraded voters, in both of two runs. Milder starvation was not tried.
