@@ -66,8 +66,9 @@ CPU seconds of one forest and five shard nodes for reprices of tree links, in th
 ## Not covered
 
 - A what-if that starts between a node's last report and a large epoch takes memory that admission had counted as free.
-- A cell's bound allows for the shard nodes of one failed cell, not of more.
-- A batch of up to 100,000 puts is admitted on a forest node at 1,000 bytes per put, as before, without the certificates.
+  Continuous what-ifs beside the largest writes on three small clusters peaked at no more than 68% of a limit, but only one or two what-ifs per run were admitted.
+- A cell's bound allows for twice its share of the shard nodes. Since [a later fix](bug-skewed-puts-exceed-memory.md), the share follows the forest replicas that serve
+  when a request arrives, and a batch of puts is charged its certificates too. Several cells that fail after that can still exceed the bound.
 
 ## Tests
 

@@ -9,4 +9,4 @@
 | What failed | 200 bytes cover the repeated link, but not new links. With 320 bytes, 1 of 20 runs still reached 112 of 104 MiB, which is 370 bytes per put. |
 | Cost | The log does not count a request's updates by slot, so small shard nodes also refuse more of the evenly spread requests. Nearly empty nodes of 100 MiB take about 120,000 updates at once. `spantree plan` prints more memory for the shard nodes of small graphs. |
 | Test | `test_largest_write_to_a_single_slot_fits` in `tests/regression/test_epoch_memory.py` |
-| Not fixed | A bulk run is still admitted by the mean: `test_import_into_a_single_slot_fits` reached 114 of 104 MiB. The worst case would shorten every import's runs by the number of shard nodes divided by three, so this needs counts by slot in the log. |
+| Fixed [later](bug-skewed-puts-exceed-memory.md) | A bulk run was still admitted by the mean: `test_import_into_a_single_slot_fits` reached 114 of 104 MiB. The worst case would shorten every import's runs by the number of shard nodes divided by three, so this needs counts by slot in the log. |

@@ -39,7 +39,7 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
   command.add_option("--skip-rows", options.skipped_row_count, "Skip this many rows");
   command
       .add_option("--batch-rows", options.rows_per_request,
-                  "Rows per atomic request; by default 100000, or 30000 in a bulk run")
+                  "Rows per atomic request; by default up to 100000, or 30000 in a bulk run")
       ->check(CLI::Range(size_t{1}, kMaxUpdatesPerRequest));
   command
       .add_option("--prefetch-rows", options.prefetched_row_count,

@@ -142,24 +142,25 @@ class BulkWriter {
     is_at_end_ |= batch->updates.empty();
     if (batch->updates.empty()) return;
     ++pending_request_count_;
+    const bool is_whole_input = sent_row_count_ == 0 && batch->is_last;
+    const bool is_divisible = options_.divides_requests && !is_whole_input;
     sent_row_count_ += batch->updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
     const WriteOptions write_options{batch->site_names,    GetBulkRole(*batch),
                                      batch->job_checksum,  options_.checks_site_names,
-                                     batch->source_offset, options_.divides_requests};
-    client_.WriteInBulk(
-        batch->updates, write_options,
-        [this, batch = options_.divides_requests ? batch : nullptr, last_row = sent_row_count_,
-         start_time = Clock::now()](const Result<VersionRange>& range) {
-          AdaptBulkWindow(Clock::now() - start_time);
-          --pending_request_count_;
-          if (range) {
-            RecordSuccess(last_row, *range);
-          } else if (!batch || !RequeueBatch(*batch, range.error())) {
-            RecordError(last_row, range.error());
-          }
-          SendBatches();
-        });
+                                     batch->source_offset, is_divisible};
+    client_.WriteInBulk(batch->updates, write_options,
+                        [this, batch = is_divisible ? batch : nullptr, last_row = sent_row_count_,
+                         start_time = Clock::now()](const Result<VersionRange>& range) {
+                          AdaptBulkWindow(Clock::now() - start_time);
+                          --pending_request_count_;
+                          if (range) {
+                            RecordSuccess(last_row, *range);
+                          } else if (!batch || !RequeueBatch(*batch, range.error())) {
+                            RecordError(last_row, range.error());
+                          }
+                          SendBatches();
+                        });
   }
 
   // A refused request and all later ones fail together, in order. Returns false if smaller requests

@@ -33,7 +33,8 @@ struct BulkWriteReport {
 
 struct BulkWriteOptions {
   size_t rows_per_request = kUpdatesPerBatch;
-  // Halves the requests while a node lacks the memory for them. Excludes get_source_offset.
+  // Halves the requests while a node lacks the memory for them, unless one request has the whole
+  // input, which then stays atomic. Excludes get_source_offset.
   bool divides_requests = false;
   // Rows that the caller has already taken from the reader. They are sent first.
   std::span<const Update> prefetched_rows;

@@ -16,7 +16,6 @@ namespace spantree {
 
 enum class Routing : uint8_t { kFirstEndpoint, kFewestPending };
 
-// The state of a run of consecutive failures.
 // Ends the retries of one request long before the retry timeout, once those that have got a size
 // refusal have taken 5 s in all. A small node that is busy alternates between them and OVERLOADED.
 class SizeRefusalTimer {
@@ -29,6 +28,7 @@ class SizeRefusalTimer {
   std::chrono::steady_clock::duration refused_duration_{};
 };
 
+// The state of a run of consecutive failures.
 struct RetryState {
   std::optional<std::chrono::steady_clock::time_point> first_failure_time;
   Duration delay{};

@@ -60,20 +60,20 @@ def test_small_forest_node_stays_within_its_limit_while_it_replays_large_epochs(
     assert read_peak_mib(cluster, 1) <= limit_mib
 
 
-def test_atomic_request_that_cannot_fit_fails_long_before_the_timeout(make_cluster, tmp_path):
+def test_batch_that_cannot_fit_fails_long_before_the_timeout(make_cluster, tmp_path):
     rows = (f"delete,{link_id}\n" for link_id in range(100_000))
     (path := tmp_path / "deletes.csv").write_text("op,link_id\n" + "".join(rows))
     cluster = make_cluster(1, ["--memory-limit", "150MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
     fill_with_path_graph(cluster)
 
-    result = cluster.run_command("apply", "--atomic", path, "--timeout", LONG_TIMEOUT_S)
+    result = cluster.run_command("apply", path, "--timeout", LONG_TIMEOUT_S)
     assert result.returncode == 1, result.stderr
     assert "--batch-rows" in result.stderr and "no row was stored" in result.stderr
     with spantree.Client(cluster.get_endpoints(), timeout_s=LONG_TIMEOUT_S) as client:
         start_time = time.monotonic()
         with pytest.raises(spantree.WriteError, match="memory_full.*smaller request"):
-            client.apply_updates(map(spantree.Delete, range(100_000)), atomic=True)
+            client.apply_updates(map(spantree.Delete, range(100_000)))
         assert time.monotonic() - start_time < TIMEOUT_S
     result = cluster.run_command("apply", path, "--batch-rows", 10_000)
     assert result.returncode == 0, result.stderr

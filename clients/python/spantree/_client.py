@@ -143,8 +143,8 @@ class Client(TreeReads):
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
-        They apply in order and exactly once, and each 100,000 atomically. With `atomic`, up to
-        1,000,000 are stored as one request, or none. Raises WriteError.
+        They apply in order and exactly once, and a call of up to 100,000 atomically. With `atomic`,
+        up to 1,000,000 are stored as one request, or none. Raises WriteError.
         """
         accepts_name = self._writer.make_name_check(literal_names)
         encoded = EncodedUpdates(updates, columns or {}, None, atomic, accepts_name)

@@ -175,14 +175,14 @@ class Writer:
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor and checks for gaps.
 
-        An empty list in `version_ranges` gets those of the result, also if the call fails later.
+        A batch writer passes an empty list as `version_ranges`, which it can read after a failure.
         """
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([] if version_ranges is None else version_ranges)
         stored_count = 0
         rows_per_request = len(all_rows) if is_atomic else ROWS_PER_BATCH
-        # The rows of a single request are stored atomically with its offset.
-        is_divisible = not is_atomic and (offset is None or len(all_rows) > ROWS_PER_BATCH)
+        # A call with the rows of one request is atomic. A batch writer has chosen its rows itself.
+        is_divisible = len(all_rows) > rows_per_request or version_ranges is not None
         rows: list[str] = []
         state = RetryState(timeout_s)
         pool = self._sessions.get_value()
@@ -208,8 +208,6 @@ class Writer:
                 except SizeRefusalError:
                     if not is_divisible or len(rows) < 2 * _MIN_DIVIDED_ROW_COUNT:
                         raise
-                    if stored_count == 0 and len(all_rows) <= rows_per_request:
-                        self._validate_site_names(site_texts, literal_names)
                     rows_per_request = (len(rows) + 1) // 2
                     continue
                 result.version_ranges.append(versions)
