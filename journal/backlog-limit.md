@@ -24,3 +24,7 @@ Linearizable reads wait for that backlog after an election.
 Review found a second cost. A forest replica counted the backlog against its 96 MiB of history, and 3M puts fill that.
 An overload then left two epochs, so a shard three epochs behind reloaded its slot, and such a watch ended. The backlog now
 counts up to a third of the limit, which is what the former 1,000,000 updates took. This was shown by a unit test, not on machines.
+
+**Open.** Both the 8 s and the lower bound can exceed the write timeout of 4.5 s, so accepted writes get 504 without any failure. That showed on one
+node with default limits under 48 writers of 50,000 puts each, on a busy machine. `tests/regression/test_overload.py` (`xfail`) uses slow syncs and
+`--max-epoch-updates 1` instead, and so reaches the lower bound: about 18 of its 22 accepted writes get 504, and none does with the default epoch size.
