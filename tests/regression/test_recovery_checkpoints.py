@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster_processes import PREVIOUS_RELEASE_BINARY, run_command
 from fault_cluster import make_put, wait_for_result
+from known_issues import check_promise, mark_known_issue
 from test_backup_commands import run_proxy, start_with_link
 
 LINK_COUNT = 50
@@ -81,9 +82,8 @@ def test_recovery_continues_checkpoints_after_the_end_of_a_lagging_log(make_clus
     assert f"the links of version {version} are kept" in report
 
 
-@pytest.mark.parametrize("is_previous_release", [False, True])
-def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previous_release):
-    """Release 0.2.0 can run before and after the recovery, which this release always makes."""
+def recover_log_without_delta(make_cluster, is_previous_release, restarts_leader=False):
+    """Returns the exported links. Release 0.2.0 can run the nodes, but never the recovery."""
     shard_node = 3
     cluster = make_cluster(4, FLAGS, uses_proxy=False)
     if is_previous_release:
@@ -93,7 +93,8 @@ def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previ
     cluster.start_and_wait(range(4))
     cluster.wait_until_settled()
     write_links_and_wait_for_truncation(cluster)
-    member = max({1, 2} - {cluster.find_leader(0)})
+    leader = cluster.find_leader(0)
+    member = max({1, 2} - {leader})
     log_directory = cluster.get_data_directory(member) / "log"
     session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
     cluster.pause_node(shard_node)
@@ -105,11 +106,17 @@ def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previ
             lambda: b"Kiel" in read_segments(log_directory), f"node {member} has the write"
         )
         cluster.kill_nodes([member])
+        if restarts_leader:
+            cluster.kill_processes([leader])
+            cluster.start_nodes([leader])
         cluster.resume_node(shard_node)
         write.result()
-    version = wait_for_result(
-        lambda: cluster.send_request(0, target, body)[1].get("version"), "the write is acknowledged"
-    )
+
+    def retry_write():
+        status, reply = cluster.send_request(0, target, body)
+        return status == 200 and reply["version"]
+
+    version = wait_for_result(retry_write, "the write is acknowledged")
     wait_for_result(
         lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] == version,
         f"the log is truncated at version {version}",
@@ -119,7 +126,21 @@ def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previ
     cluster.recover_nodes([member, shard_node])
     tree = cluster.fetch_json(shard_node, f"/v1/tree?min_version={version}")
     assert tree["total_cost"] == str(2 * LINK_COUNT + 3)
-    assert "Bonn" in cluster.run_command("export", "--graph", nodes=[shard_node]).stdout
+    result = cluster.run_command("export", "--graph", nodes=[shard_node])
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+@pytest.mark.parametrize("is_previous_release", [False, True])
+def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previous_release):
+    assert "Bonn" in recover_log_without_delta(make_cluster, is_previous_release)
+
+
+# It passes if a later entry has recorded the write's commit before the member stops.
+@mark_known_issue("no file records which entries an election has kept", is_strict=False)
+def test_recovery_keeps_site_names_that_a_later_leader_has_committed(make_cluster):
+    links = recover_log_without_delta(make_cluster, is_previous_release=True, restarts_leader=True)
+    check_promise("Bonn" in links, "the site name is lost, although the surviving log has it")
 
 
 def test_site_names_return_with_the_next_write_that_uses_them(make_cluster):
