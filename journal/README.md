@@ -419,6 +419,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-quoted-cost-splits-site](bug-quoted-cost-splits-site.md): `--literal-names` with quoted costs stored a name in NFD as a second site
 - [bug-read-gets-410-after-forced-recovery](bug-read-gets-410-after-forced-recovery.md): A read without `min_version` got `410` after a forced recovery during a bulk run
 - [bug-readers-with-own-rules](bug-readers-with-own-rules.md): `diff` and Python misread input that `import` reads or refuses
+- [bug-reads-exceed-memory-of-full-node](bug-reads-exceed-memory-of-full-node.md): Reads beside an overload took a nearly full node beyond its memory
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
 - [bug-recomputed-forest-holds-log](bug-recomputed-forest-holds-log.md): The log was never truncated after the forest was recomputed in an idle cluster

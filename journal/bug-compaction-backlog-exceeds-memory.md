@@ -33,9 +33,17 @@ arrays are not rounded while memory is short, and a loading replica reserves the
 | Reserve a third copy of the nodes | Not built. A forest node would hold a fifth less. |
 | Each replica compares its own excess with the free memory | Three slots each took all of it: 1,020 of 1,024 MiB. |
 
+## Still open: long paths
+
+A path of 11M sites still took a full node of 2,048 MiB to 2,171 to 2,201 in a catch-up. Its path index has about 32 bytes per site instead of 12, so two bases and the index
+fill the reserve without any layer. If the layers would exceed even the margin above the threshold, a delta therefore starts the rebuild early and waits for it.
+That gave 2,107, and 1,758 instead of 1,950 on the node that was not paused, in one run. Waiting without the early start gave 2,198.
+With `SPANTREE_LARGE_TESTS=1`, `test_forest_node_with_a_path_catches_up_within_its_limit` still reached 2,258. Such trees need a larger reserve, but a bulk run is admitted before its shape is known.
+
 ## Cost
 
-A full node takes fewer updates per second in an overload, and stalls while a slow checkpoint ends.
+A full node takes fewer updates per second in an overload, and stalls while a slow checkpoint ends. Full forest nodes of 256 MiB applied 290,000 reprices/s
+instead of 520,000, and 79,000 instead of 440,000 with a disk of 1 MB/s. These are single runs on an overloaded machine, and the faster ones exceeded the limit.
 
 ## Tests
 

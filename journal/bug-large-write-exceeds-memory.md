@@ -78,3 +78,7 @@ With 0.2.0 a shard node reached 108 of 104 MiB, and both planned clusters refuse
 `tests/cluster/epoch_memory_test.cc` and `RequestMustFitIntoOneEpochOfEachNode` check the protocol's limits and the admission.
 
 A cluster of 0.2.0 in the first crash loop (59 kills) recovered with this fix and unchanged limits, at peaks of 230 to 247 of 256 MiB, in one run.
+In a later run they were 226 to 255. The forest nodes of the second loop recovered too, at up to 348 of 768 MiB.
+
+`test_largest_write_fits` now also compares each node's growth during the write with the bound itself, without the reserves for rebuilds. The growth is 27 to 68% of the bound.
+With half of the bound, three of its seven cases fail this check, although each node stays within its limit. The cases with both roles and with puts have more slack.

@@ -85,4 +85,5 @@ Three guesses at the cause were wrong. Each row has eight runs of that test's wo
 | A delta waits for an overdue rebuild, as in a replay | 173 to 198 |
 | A delta waits for any rebuild | 175 to 197 |
 
-The peak follows the number of links that the import was granted: at most 178 MiB with 360,000, and 184 to 198 with 420,000. Which allocation exceeds its estimate is unknown.
+The peak follows the number of links that the import was granted: at most 178 MiB with 360,000, and 184 to 198 with 420,000. Which allocation exceeds its estimate was unknown
+until a [heap profile](bug-compaction-backlog-exceeds-memory.md) showed several. The test passes since that fix.

@@ -48,6 +48,16 @@ TEST_F(ForestBudgetTest, LayersExceedTheReserveOnlyIntoFreeMemory) {
   EXPECT_TRUE(GetCurrentBudget().CanGrowLayers());
 }
 
+TEST_F(ForestBudgetTest, LayersDuringARebuildMayUseTheMarginButNotExceedTheLimit) {
+  EXPECT_TRUE(GetCurrentBudget().CanGrowLayersDuringRebuild());
+  ReplaceLinks(/*stride=*/3);
+  EXPECT_FALSE(GetCurrentBudget().CanGrowLayersDuringRebuild());
+  account->SetThreshold(0.9);
+  free_bytes = kLimitBytes / 10;
+  EXPECT_FALSE(GetCurrentBudget().CanGrowLayers());
+  EXPECT_TRUE(GetCurrentBudget().CanGrowLayersDuringRebuild());
+}
+
 TEST_F(ForestBudgetTest, ReplicasShareTheFreeMemory) {
   free_bytes = 1000 * kLinkCount;
   {

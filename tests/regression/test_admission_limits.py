@@ -64,7 +64,9 @@ def test_ordinary_import_stays_within_a_small_memory_limit(make_cluster, tmp_pat
     assert generation.returncode == 0, generation.stderr
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
-    result = cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", "--timeout", 2)
+    # Without --batch-rows, the command halves its batches until the node refuses every put.
+    flags = ["--no-bulk", "--batch-rows", 100_000, "--timeout", 2]
+    result = cluster.run_command("import", tmp_path / "graph.csv", *flags)
     assert "memory" in result.stderr, result.stderr
     assert cluster.fetch_json(0)["version"] >= 100_000
     cluster.put_link(0, 1)
@@ -244,7 +246,6 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
     assert peak_mib <= MEMORY_LIMIT_MIB
 
 
-@mark_known_issue("an epoch's memory is estimated, not reserved", is_strict=False)
 def test_largest_reprice_requests_stay_within_a_small_memory_limit(make_cluster, tmp_path):
     limit_mib = 200
     cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
@@ -273,4 +274,4 @@ def test_largest_reprice_requests_stay_within_a_small_memory_limit(make_cluster,
         status, reply = send_reprices(34_000)
         assert status == 200, reply
     peak_mib = read_peak_mib(cluster)
-    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+    assert peak_mib <= limit_mib

@@ -1,11 +1,12 @@
 """The largest request that a cluster admits keeps every node within its memory limit.
 
 A refusal names the size that src/cluster/topology/epoch_memory.h computes for the smallest node.
-Each test sends that size, so it fails if the node's real peak exceeds the computed bound.
+Each test sends that size. The bound is then the node's free memory and its reserve for an epoch.
 """
 
 import json
 import re
+from pathlib import Path
 
 import numpy
 import pytest
@@ -92,16 +93,17 @@ class Workload:
             link_ids = self.draw_ids(count)
         return encode_updates(PUT, link_ids, self.draw_costs(count, 0), *self.draw_sites(count))
 
-    def send_largest_write(self, kind, link_ids=None):
+    def send_largest_write(self, kind, link_ids=None, before_attempt=lambda: None):
         """Returns the number of updates that were stored."""
         if link_ids is None:
             link_ids = self.list_tree_ids()
-        while "error" in (
-            reply := self.send_request("/v1/updates", self.encode_request(kind, link_ids))
-        ):
+        while True:
+            body = self.encode_request(kind, link_ids)
+            before_attempt()
+            if "error" not in (reply := self.send_request("/v1/updates", body)):
+                return len(link_ids)
             max_count = int(re.search(r"memory for (\d+) at once", reply["error"]["message"])[1])
             link_ids = link_ids[: max_count * 99 // 100]
-        return len(link_ids)
 
     def send_largest_what_if(self):
         link_ids = self.list_tree_ids()
@@ -130,6 +132,32 @@ def check_peaks(cluster, nodes, description):
         assert peak_mib <= limit_mib, f"a {roles} node after {description}"
 
 
+class EpochMeter:
+    """Compares the growth of the small nodes with the bound, without their other reserves."""
+
+    def __init__(self, cluster, nodes):
+        self.cluster = cluster
+        self.roles, self.limit_mib = nodes[-1]
+        self.nodes = [node for node, each in enumerate(nodes) if each == nodes[-1]]
+
+    def start_measurement(self):
+        services = self.cluster.fetch_json(0, "/v1/status")["services"]
+        free_bytes = min(each["metrics"].get("free_memory_bytes", 2**62) for each in services)
+        # docs/limits.md: the reserve is a quarter of the limit, and the margin a tenth.
+        self.bound_mib = free_bytes / 2**20 + self.limit_mib * (0.25 + 0.1)
+        for node in self.nodes:
+            # This resets the peak to the resident memory.
+            Path(f"/proc/{self.cluster.processes[node].pid}/clear_refs").write_text("5")
+        self.start_mib = {node: read_peak_mib(self.cluster, node) for node in self.nodes}
+
+    def check_growth(self, description):
+        growth_mib = max(
+            read_peak_mib(self.cluster, node) - self.start_mib[node] for node in self.nodes
+        )
+        print(f"{description}: growth_mib={growth_mib} bound_mib={self.bound_mib:.0f}")
+        assert growth_mib <= self.bound_mib, f"a {self.roles} node after {description}"
+
+
 def list_shard_nodes(limit_mib):
     return [("log+forest", LARGE_MIB), *[("shard", limit_mib)] * 6]
 
@@ -155,9 +183,13 @@ def test_largest_write_fits(make_cluster, nodes, slot_count, shape, link_count, 
     cluster = start_cluster(make_cluster, nodes, ["--slots", slot_count])
     workload = Workload(cluster, seed=slot_count)
     workload.store_graph(shape, link_count)
+    check_peaks(cluster, nodes, "the import")
+    meter = EpochMeter(cluster, nodes)
     for kind in kinds.split(","):
-        update_count = workload.send_largest_write(kind)
-        check_peaks(cluster, nodes, f"kind={kind} update_count={update_count}")
+        update_count = workload.send_largest_write(kind, before_attempt=meter.start_measurement)
+        description = f"kind={kind} update_count={update_count}"
+        check_peaks(cluster, nodes, description)
+        meter.check_growth(description)
         # Neither is everything refused, nor is the bound out of reach.
         assert MIN_UPDATE_COUNT <= update_count < SITE_COUNT - 1
 

@@ -1,12 +1,17 @@
 """A full node stays within its memory limit while reprices outrun its compaction."""
 
+import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
+import pytest
 from fault_cluster import wait_for_result
+from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
 from test_epoch_memory import (
     BINARY_HEADERS,
+    DELETE,
     LARGE_MIB,
     PUT,
     REPRICE,
@@ -21,7 +26,7 @@ BATCH_COUNT = 40
 FOREST_NODES = [("log+shard", LARGE_MIB), ("forest", LIMIT_MIB)]
 
 
-def fill_cluster(cluster, links_per_site):
+def fill_cluster(cluster, links_per_site, is_path=False):
     """Stores the links 0, 1, ... until a node is full, and returns their count."""
     workload = Workload(cluster, seed=1)
     link_count = 0
@@ -32,10 +37,11 @@ def fill_cluster(cluster, links_per_site):
             link_ids = numpy.arange(link_count, link_count + 25_000)
             sites = link_ids // links_per_site + 1
             costs = workload.draw_costs(len(sites), rank=1)
-            body = encode_updates(PUT, link_ids, costs, sites, workload.generator.integers(sites))
-            status, _ = cluster.send_request(0, "/v1/updates", body, 60, headers=BINARY_HEADERS)
+            parents = sites - 1 if is_path else workload.generator.integers(sites)
+            body = encode_updates(PUT, link_ids, costs, sites, parents)
+            status, reply = cluster.send_request(0, "/v1/updates", body, 60, headers=BINARY_HEADERS)
             if status != 200:
-                return status == 503 and link_count > 0
+                return status == 503 and reply["error"]["code"] == "memory_full"
             link_count += len(link_ids)
 
     wait_for_result(is_full, "a node is full")
@@ -53,8 +59,8 @@ def reprice_links(cluster, link_count, batch_size):
         list(executor.map(send_batch, range(2, 2 + BATCH_COUNT)))
 
 
-def check_last_node(cluster):
-    """Waits until all replicas have applied all updates, and checks the peak of the last node."""
+def measure_last_node(cluster):
+    """Waits until all replicas have applied all updates, and returns the peak of the last node."""
     version = cluster.fetch_json(0)["version"]
 
     def has_caught_up():
@@ -65,7 +71,7 @@ def check_last_node(cluster):
     wait_for_result(has_caught_up, f"all replicas have version={version}")
     peak_mib = read_peak_mib(cluster, max(cluster.members))
     print(f"peak_mib={peak_mib} version={version}")
-    assert peak_mib <= LIMIT_MIB
+    return peak_mib
 
 
 def test_forest_node_catches_up_within_its_limit(make_cluster):
@@ -74,4 +80,44 @@ def test_forest_node_catches_up_within_its_limit(make_cluster):
     cluster.pause_node(2)
     reprice_links(cluster, link_count, batch_size=50_000)
     cluster.resume_node(2)
-    check_last_node(cluster)
+    assert measure_last_node(cluster) <= LIMIT_MIB
+
+
+@pytest.mark.skipif("SPANTREE_LARGE_TESTS" not in os.environ, reason="needs 6 GB and minutes")
+@mark_known_issue("the index of a path fills the reserve for the layers", is_strict=False)
+def test_forest_node_with_a_path_catches_up_within_its_limit(make_cluster):
+    limit_mib = 2048
+    cluster = start_cluster(make_cluster, [FOREST_NODES[0], *[("forest", limit_mib)] * 2])
+    link_count = fill_cluster(cluster, links_per_site=1, is_path=True)
+    cluster.pause_node(2)
+    reprice_links(cluster, link_count, batch_size=100_000)
+    cluster.resume_node(2)
+    peak_mib = measure_last_node(cluster)
+    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")
+
+
+@mark_known_issue("a large read may overdraw the memory that an epoch needs", is_strict=False)
+def test_large_reads_during_an_overload_stay_within_a_small_limit(make_cluster):
+    limit_mib = 256
+    cluster = start_cluster(make_cluster, [("log+forest+shard", limit_mib)] * 3)
+    link_count = fill_cluster(cluster, links_per_site=1)
+    query = {"type": "path_max", "site_a": 1, "site_b": link_count}
+    reads = [
+        ("/v1/what-if", encode_updates(DELETE, numpy.arange(100_000))),
+        ("/v1/queries", json.dumps({"queries": [query] * 100_000})),
+        ("/v1/tree/links?order=cost_desc&limit=250000", None),
+    ]
+    with ThreadPoolExecutor() as executor:
+        writes = executor.submit(reprice_links, cluster, link_count, batch_size=48_000)
+
+        def repeat_read(read):
+            while not writes.done():
+                cluster.send_request(
+                    0, *read, headers=BINARY_HEADERS if "what-if" in read[0] else {}
+                )
+
+        list(executor.map(repeat_read, 2 * reads))
+        writes.result()
+    peak_mib = max(read_peak_mib(cluster, node) for node in cluster.members)
+    print(f"peak_mib={peak_mib}")
+    check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")

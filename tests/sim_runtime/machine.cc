@@ -184,15 +184,16 @@ uint64_t Machine::GetPeakArrayBytes(ServiceKind kind) const {
 }
 
 std::shared_ptr<MemoryAccount> Machine::CreateMemoryAccount() {
-  return std::make_shared<MemoryAccount>(
-      kMemoryLimitBytes, [this](uint64_t /*peak_array_bytes*/, uint64_t max_bytes) {
-        const auto used_bytes = static_cast<uint64_t>(memory_utilization_ * kMemoryLimitBytes);
-        const auto resident_bytes =
-            static_cast<uint64_t>(used_bytes + free_page_utilization_ * kMemoryLimitBytes);
-        if (resident_bytes <= max_bytes) return resident_bytes;
-        free_page_utilization_ = 0;
-        return used_bytes;
-      });
+  return std::make_shared<MemoryAccount>(kMemoryLimitBytes, [this](uint64_t peak_array_bytes,
+                                                                   uint64_t max_bytes) {
+    const auto used_bytes = static_cast<uint64_t>(memory_utilization_ * kMemoryLimitBytes) +
+                            (peak_array_bytes - std::min(peak_array_bytes, resident_array_bytes_));
+    const auto resident_bytes =
+        static_cast<uint64_t>(used_bytes + free_page_utilization_ * kMemoryLimitBytes);
+    if (resident_bytes <= max_bytes) return resident_bytes;
+    free_page_utilization_ = 0;
+    return used_bytes;
+  });
 }
 
 void Machine::Start() {

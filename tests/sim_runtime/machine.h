@@ -61,6 +61,8 @@ class Machine {
   void SetMemoryUtilization(double utilization) { memory_utilization_ = utilization; }
   // Further memory, which counts as used until the MemoryAccount releases it.
   void SetFreePageUtilization(double utilization) { free_page_utilization_ = utilization; }
+  // Planned arrays beyond this size count in addition to the utilization. By default none do.
+  void SetResidentArrayBytes(uint64_t byte_count) { resident_array_bytes_ = byte_count; }
   // As in the machine's MemoryAccount.
   uint64_t GetPeakArrayBytes(ServiceKind kind) const;
   uint64_t GetReservedBytes(MemoryUse use) const { return memory_account_->GetReservedBytes(use); }
@@ -99,6 +101,7 @@ class Machine {
   double clock_rate_ = 1;
   double memory_utilization_ = 0.1;
   double free_page_utilization_ = 0;
+  uint64_t resident_array_bytes_ = UINT64_MAX;
   std::shared_ptr<MemoryAccount> memory_account_ = CreateMemoryAccount();
   Duration max_background_delay_{500};
   std::map<Lane, Duration> max_lane_delays_;

@@ -115,9 +115,11 @@ TEST(BackpressureTest, ForestReservesTheUnusedPartOfItsHistory) {
   EXPECT_LT(get_reserved_bytes(), initial_bytes - 50'000 * sizeof(LinkId));
 }
 
-TEST(BackpressureTest, ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull) {
+void CheckEndOfOutdatedExport(double max_utilization,
+                              const std::function<void(Machine&)>& fill_memory) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.links_per_export_page = 1;
+  config.options.max_memory_utilization = max_utilization;
   Scenario scenario(std::move(config));
   const auto read_page = [&](std::optional<ExportCursor> cursor) {
     return scenario.Await<ExportPage>([&](const Callback<ExportPage>& callback) {
@@ -135,10 +137,22 @@ TEST(BackpressureTest, ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull) {
   ASSERT_TRUE(old_cursor && current_cursor);
   EXPECT_TRUE(read_page(old_cursor));
 
-  scenario.GetMachine(1).SetMemoryUtilization(0.95);
+  fill_memory(scenario.GetMachine(1));
   scenario.world().RunFor(1s);
   EXPECT_EQ(GetErrorCode(read_page(old_cursor)), wire::UNAVAILABLE);
   EXPECT_TRUE(read_page(current_cursor));
+}
+
+TEST(BackpressureTest, ExportOfASupersededBaseEndsWhenMemoryIsFull) {
+  CheckEndOfOutdatedExport(0.9, [](Machine& forest) { forest.SetMemoryUtilization(0.95); });
+}
+
+// The node is exactly at its threshold, so it is not full.
+TEST(BackpressureTest, ExportOfASupersededBaseEndsIfTheNextRebuildWouldNotFit) {
+  CheckEndOfOutdatedExport(1, [](Machine& forest) {
+    forest.SetMemoryUtilization(1);
+    forest.SetResidentArrayBytes(forest.GetPeakArrayBytes(ServiceKind::kForest));
+  });
 }
 
 TEST(BackpressureTest, ExcessQueryBatchesAreRefusedInsteadOfDelayingEpochs) {

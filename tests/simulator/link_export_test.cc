@@ -15,8 +15,13 @@ class LinkExportTest : public testing::Test {
   static constexpr NodeId kFirstShard = 5;
   static constexpr NodeId kShardCount = 6;
 
-  static ClusterConfig MakeConfig() {
+  explicit LinkExportTest(double max_memory_utilization = 0.9)
+      : scenario(MakeConfig(max_memory_utilization), /*seed=*/1,
+                 {.site_count = 30, .link_count = 400}) {}
+
+  static ClusterConfig MakeConfig(double max_memory_utilization) {
     ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 4, kShardCount));
+    config.options.max_memory_utilization = max_memory_utilization;
     config.options.links_per_export_page = 8;
     config.options.replacement_timeout = 600s;
     return config;
@@ -67,7 +72,7 @@ class LinkExportTest : public testing::Test {
     return count;
   }
 
-  Scenario scenario{MakeConfig(), /*seed=*/1, {.site_count = 30, .link_count = 400}};
+  Scenario scenario;
 };
 
 TEST_F(LinkExportTest, ListsGraphAndSitesAtOneVersionDuringUpdates) {
@@ -213,6 +218,27 @@ TEST_F(LinkExportTest, ExportOfSupersededLinksEndsOnlyWhenMemoryIsFull) {
   }
   scenario.world().RunFor(1s);
   EXPECT_EQ(ReadRemainingPages(old_cursors[1]), wire::UNAVAILABLE);
+  EXPECT_EQ(ReadRemainingPages(current_cursor), std::nullopt);
+}
+
+class NearlyFullLinkExportTest : public LinkExportTest {
+ protected:
+  NearlyFullLinkExportTest() : LinkExportTest(/*max_memory_utilization=*/1) {}
+};
+
+// The nodes are exactly at their threshold, so they are not full.
+TEST_F(NearlyFullLinkExportTest, ExportOfSupersededLinksEndsIfTheNextRebuildWouldNotFit) {
+  const ExportCursor old_cursor = StartExport();
+  for (int round = 0; round < 5; ++round) scenario.CommitUpdates(scenario.generator().DrawImport());
+  scenario.world().RunFor(2s);
+  const ExportCursor current_cursor = StartExport();
+  for (NodeId index = 0; index < kShardCount; ++index) {
+    Machine& machine = scenario.GetMachine(kFirstShard + index);
+    machine.SetMemoryUtilization(1);
+    machine.SetResidentArrayBytes(machine.GetPeakArrayBytes(ServiceKind::kShard));
+  }
+  scenario.world().RunFor(1s);
+  EXPECT_EQ(ReadRemainingPages(old_cursor), wire::UNAVAILABLE);
   EXPECT_EQ(ReadRemainingPages(current_cursor), std::nullopt);
 }
 

@@ -3,8 +3,14 @@
 #include <utility>
 
 #include "cluster/topology/sizing.h"
+#include "io/runtime.h"
 
 namespace spantree {
+namespace {
+
+constexpr uint64_t kNegligibleBytes = 1 << 20;
+
+}  // namespace
 
 std::function<void(const BlockSink&)> ForestBudget::PrepareCheckpoint(
     std::shared_ptr<const ForestView> view) {
@@ -32,6 +38,16 @@ void ForestBudget::RecordView(const ForestView& view) {
                               3 * bytes.layer_bytes + (has_retained_base_ ? input->byte_count : 0);
   const uint64_t reserved_bytes = view.GetSummary().site_count * kMemoryBytesPerSite;
   excess_.SetByteCount(peak_bytes - std::min(peak_bytes, reserved_bytes));
+  // Half of the layers' size stands for the next delta and its index.
+  const uint64_t min_peak_bytes = peak_bytes - 3 * bytes.layer_bytes / 2;
+  min_excess_bytes_ = min_peak_bytes - std::min(min_peak_bytes, reserved_bytes + kNegligibleBytes);
+}
+
+bool ForestBudget::CanGrowLayersDuringRebuild() const {
+  return min_excess_bytes_ == 0 ||
+         account_->CanHoldArrays(
+             ServiceKind::kForest,
+             account_->GetPeakArrayBytes(ServiceKind::kForest) + min_excess_bytes_);
 }
 
 }  // namespace spantree

@@ -23,7 +23,11 @@ void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, b
         }));
   }
   budget_.RecordView(*GetView());
-  if (forest_->IsRebuildOverdue() && (awaits_rebuild || !budget_.CanGrowLayers())) {
+  const bool needs_rebuild = !budget_.CanGrowLayersDuringRebuild();
+  // The threshold of an idle forest starts the rebuild while the layers still fit beside it.
+  if (needs_rebuild) AdvanceCompaction(/*is_idle=*/true);
+  if ((needs_rebuild && forest_->IsRebuilding()) ||
+      (forest_->IsRebuildOverdue() && (awaits_rebuild || !budget_.CanGrowLayers()))) {
     deferred_modification_ = retry;
     // Afterwards a job runs, or the rebuild is postponed. The end of either retries this call.
     return AdvanceCompaction(/*is_idle=*/false);

@@ -49,6 +49,14 @@ struct QueryContext {
   }
 
   bool IsMemoryFull() const { return runtime.GetMemoryAccount()->IsFull(); }
+  // Replaced arrays that only readers retain occupy the reserve for the next rebuild, so the node
+  // need not be full yet. True if that rebuild would fit beside `byte_count` of them. They may use
+  // half of the margin above the threshold.
+  bool CanRetainArrays(uint64_t byte_count) const {
+    const MemoryAccount& account = *runtime.GetMemoryAccount();
+    return account.CanHoldArrays(
+        ServiceKind::kQuery, byte_count + (account.limit_bytes() - account.threshold_bytes()) / 2);
+  }
   MemoryReservation MakeReservation() const {
     return {runtime.GetMemoryAccount(), MemoryUse::kQuery};
   }
@@ -72,6 +80,9 @@ struct QueryContext {
   NodeContext& node;
   Rpc rpc{runtime};
   const QueryBudgets budgets{runtime.GetMemoryLimitBytes()};
+  // The replaced arrays that tree exports and slot snapshots retain, as of their last checks.
+  uint64_t retained_forest_bytes = 0;
+  uint64_t retained_slot_bytes = 0;
 };
 
 }  // namespace spantree

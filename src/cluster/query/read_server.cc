@@ -1,5 +1,7 @@
 #include "cluster/query/read_server.h"
 
+#include <set>
+
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
 #include "forest/tree_diff.h"
@@ -273,15 +275,42 @@ void ForestReadServer::ScheduleExportExpiry() {
     std::erase_if(exports_, [&](const auto& entry) {
       return context_.runtime.GetTime() - entry.second.use_time > kExportTimeout;
     });
-    // Otherwise a slow or abandoned export would make the cluster refuse puts.
-    const SharedView view = views_.published_view().GetReplica().view;
-    std::erase_if(exports_, [&](const auto& entry) {
-      const ExportSource& source = entry.second.source;
-      const bool retains_base = !view || !source.view->SharesBaseWith(*view) ||
-                                (source.old_view && !source.old_view->SharesBaseWith(*view));
-      return retains_base && context_.IsMemoryFull();
-    });
+    EndOutdatedExports();
     ScheduleExportExpiry();
+  });
+}
+
+void ForestReadServer::EndOutdatedExports() {
+  const SharedView view = views_.published_view().GetReplica().view;
+  std::set<const void*> counted_parts;
+  uint64_t current_bytes = 0;
+  for (const MemoryPart& part : view ? view->ListMemoryParts() : std::vector<MemoryPart>()) {
+    counted_parts.insert(part.address);
+    current_bytes += part.byte_count;
+  }
+  context_.retained_forest_bytes = 0;
+  const auto can_keep = [&](const SharedView& old_view) {
+    if (!old_view) return true;
+    // Otherwise a slow or abandoned export would make the cluster refuse puts.
+    if ((!view || !old_view->SharesBaseWith(*view)) && context_.IsMemoryFull()) return false;
+    // A tree snapshot has reserved the memory of its parts.
+    if (!view || old_view->lookup_tree().base->reservation_count > 0) return true;
+    const std::vector<MemoryPart> parts = old_view->ListMemoryParts();
+    uint64_t retained_bytes = context_.retained_forest_bytes;
+    for (const MemoryPart& part : parts) {
+      if (!counted_parts.contains(part.address)) retained_bytes += part.byte_count;
+    }
+    // Even a full node keeps the small layers that each epoch replaces.
+    if (retained_bytes > std::max(context_.retained_forest_bytes, current_bytes / 8) &&
+        !context_.CanRetainArrays(retained_bytes + context_.retained_slot_bytes)) {
+      return false;
+    }
+    context_.retained_forest_bytes = retained_bytes;
+    for (const MemoryPart& part : parts) counted_parts.insert(part.address);
+    return true;
+  };
+  std::erase_if(exports_, [&](const auto& entry) {
+    return !can_keep(entry.second.source.view) || !can_keep(entry.second.source.old_view);
   });
 }
 

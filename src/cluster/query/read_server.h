@@ -45,6 +45,7 @@ class ForestReadServer {
   Result<uint64_t> PinExport(const ExportSource& source);
   void EvictLongestIdleExport();
   void ScheduleExportExpiry();
+  void EndOutdatedExports();
 
   QueryContext& context_;
   ViewWaiter& views_;

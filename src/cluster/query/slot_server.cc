@@ -1,6 +1,6 @@
 #include "cluster/query/slot_server.h"
 
-#include <ranges>
+#include <set>
 
 #include "cluster/codec/slot_query.h"
 #include "cluster/query/slot_call.h"
@@ -161,20 +161,36 @@ void SlotServer::ScheduleTick() {
   });
 }
 
-// Otherwise a slow export would make the cluster refuse puts.
+// Otherwise a slow export would make the cluster refuse puts, or take the memory of a rebuild.
 void SlotServer::ReleaseSupersededSnapshots() {
   std::map<std::weak_ptr<const void>, int64_t, std::owner_less<>> snapshot_counts;
   for (const auto& [key, pinned] : pinned_slots_) {
-    if (pinned.snapshot) ++snapshot_counts[pinned.snapshot->base_table()];
+    if (!pinned.snapshot) continue;
+    for (const auto& [table, byte_count] : pinned.snapshot->tables()) ++snapshot_counts[table];
   }
-  const auto is_superseded = [&](const PinnedSlot& pinned) {
-    return pinned.snapshot && pinned.snapshot->base_table().use_count() ==
-                                  snapshot_counts.at(pinned.snapshot->base_table());
-  };
-  if (std::ranges::any_of(std::views::values(pinned_slots_), is_superseded) &&
-      context_.IsMemoryFull()) {
-    ReleaseSnapshots(is_superseded);
-  }
+  std::set<std::weak_ptr<const void>, std::owner_less<>> kept_tables;
+  context_.retained_slot_bytes = 0;
+  ReleaseSnapshots([&](const PinnedSlot& pinned) {
+    if (!pinned.snapshot) return false;
+    uint64_t total_bytes = 0;
+    uint64_t replaced_bytes = 0;
+    uint64_t retained_bytes = context_.retained_slot_bytes;
+    for (const auto& [table, byte_count] : pinned.snapshot->tables()) {
+      total_bytes += byte_count;
+      if (table.expired() || table.use_count() > snapshot_counts.at(table)) continue;
+      replaced_bytes += byte_count;
+      if (!kept_tables.contains(table)) retained_bytes += byte_count;
+    }
+    // A part of the base has a third of the links. The small tiers are replaced in most epochs.
+    if (4 * replaced_bytes <= total_bytes) return false;
+    if (context_.IsMemoryFull() ||
+        !context_.CanRetainArrays(retained_bytes + context_.retained_forest_bytes)) {
+      return true;
+    }
+    context_.retained_slot_bytes = retained_bytes;
+    for (const auto& [table, byte_count] : pinned.snapshot->tables()) kept_tables.insert(table);
+    return false;
+  });
 }
 
 void SlotServer::ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& predicate) {
@@ -185,7 +201,8 @@ void SlotServer::ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& 
     return true;
   });
   if (snapshots.empty()) return;
-  context_.runtime.RunInBackground(Lane::kQuery, [snapshots = std::move(snapshots)] {}, [] {});
+  // The lanes of the queries have a lower priority, and a backlog when memory is short.
+  context_.runtime.RunInBackground(Lane::kIndex, [snapshots = std::move(snapshots)] {}, [] {});
 }
 
 void SlotServer::SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::State state,

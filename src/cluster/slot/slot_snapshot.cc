@@ -1,6 +1,7 @@
 #include "cluster/slot/slot_snapshot.h"
 
 #include "cluster/codec/tour_codec.h"
+#include "cluster/topology/sizing.h"
 #include "graph/analysis.h"
 #include "graph/array_codec.h"
 
@@ -24,9 +25,11 @@ SlotSnapshot::SlotSnapshot(Slot slot, const LabelledStore& replica, bool needs_l
     link_set_.emplace(tiers);
     byte_count_ = link_count / 4 + kMaxSitesPerQuery * sizeof(SiteId);
   }
-  const auto largest_tier = std::ranges::max_element(tiers, {}, &Tier::live_count);
-  if (largest_tier != tiers.end() && largest_tier->live_count() > 0) {
-    base_table_ = largest_tier->segment().table;
+  // A LinkSet holds only the links and their id index.
+  const uint64_t bytes_per_link = needs_labels ? kArrayBytesPerLink : sizeof(Link) + 6;
+  for (const Tier& tier : tiers) {
+    if (tier.live_count() > 0)
+      tables_.push_back({tier.segment().table, tier.GetStoredCount() * bytes_per_link});
   }
 }
 

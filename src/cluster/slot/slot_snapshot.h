@@ -12,6 +12,11 @@ namespace spantree {
 
 class SlotSnapshot {
  public:
+  struct SharedTable {
+    std::weak_ptr<const void> table;
+    uint64_t byte_count;  // With the other arrays of its tier that the snapshot holds.
+  };
+
   // With `needs_labels`, the replica's next relabelling writes a new array of labels.
   SlotSnapshot(Slot slot, const LabelledStore& replica, bool needs_labels);
 
@@ -20,8 +25,8 @@ class SlotSnapshot {
   const wire::SnapshotState& initial_state() const { return initial_state_; }
   // Its memory for as long as the replica keeps the shared link tables.
   uint64_t byte_count() const { return byte_count_; }
-  // The largest of those tables, of which the snapshot holds one reference.
-  const std::weak_ptr<const void>& base_table() const { return base_table_; }
+  // Those tables. The snapshot holds at most one reference to each.
+  const std::vector<SharedTable>& tables() const { return tables_; }
 
   // The other methods require this lock.
   std::mutex& mutex() { return mutex_; }
@@ -43,7 +48,7 @@ class SlotSnapshot {
   const Slot slot_;
   wire::SnapshotState initial_state_;
   uint64_t byte_count_ = 0;
-  std::weak_ptr<const void> base_table_;
+  std::vector<SharedTable> tables_;
   std::mutex mutex_;
   Version version_;
   Epoch epoch_;
