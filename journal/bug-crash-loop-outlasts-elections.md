@@ -9,6 +9,10 @@
 
 A node counts as failed only while most voters have not restarted repeatedly, since a cause that they share would follow the role.
 
+**A regression**, found by an independent tester (a model). The first version counted such a node as failed, which also lowered the number of members. A log of five
+without a spare node thus dropped a voter that was running, and then stopped after two other failures. A crash loop is now a state of its own, which only selects a substitute.
+`LogWithoutSpareNodeTest.RestartingMemberStays` shows it.
+
 **Rejected.** A mark in the cluster map. Each boot would need a map revision, which voids the claims for a truncation.
 
 **A replica that is slower than the log** was on the same list, from the entry on [self-healing](self-healing.md). [Catch-up rounds](bug-slow-replica-holds-log.md) had already fixed it, but had only a unit test.

@@ -79,6 +79,18 @@ TEST(WitnessTableTest, SoleRemainingNodeIsAMajority) {
   EXPECT_TRUE(table.HasRemainingMajority(placement));
 }
 
+TEST(WitnessTableTest, NewNodeIsNoMajorityBesideSilentRemovals) {
+  WitnessTable table;
+  wire::Placement placement = MakePlacement(2);
+  placement.set_established_id_limit(1);
+  placement.mutable_nodes()->DeleteSubrange(0, 1);
+  wire::StoredEvidence evidence;
+  evidence.set_commit_index(7);
+  table.RecordEvidence(1, evidence);
+  EXPECT_EQ(table.ComputeMajorityEvidence(placement, /*removed_count=*/1).commit_index(), 0);
+  EXPECT_EQ(table.ComputeMajorityEvidence(placement, /*removed_count=*/0).commit_index(), 7);
+}
+
 TEST(WitnessTableTest, RemainingHalfOfTheNodesIsNoMajority) {
   WitnessTable table;
   const wire::Placement placement = ProposeMap(table, MakePlacement(6), /*removed_count=*/3);

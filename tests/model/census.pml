@@ -48,6 +48,7 @@ hidden byte is_census_complete, log_contains_evidence;
    (((old_copy_nodes & GET_ESTABLISHED_NODES(CENSUS_MAP)) != 0 && \
      !HAS_ENOUGH_ANSWERS(GET_ESTABLISHED_NODES(CENSUS_MAP))) || \
     (EXCLUDES_IMAGE_OF_LAST_NODE && set_size[REMAINING_NODES] == 1 && \
+     REMAINING_NODES != GET_ESTABLISHED_NODES(CENSUS_MAP) && \
      ((old_copy_nodes | ~confirmed_nodes) & REMAINING_NODES) != 0)))
 
 #define ADVANCE_STORED_ID(stored_id, new_id) \

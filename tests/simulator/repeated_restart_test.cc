@@ -150,15 +150,18 @@ TEST_F(RepeatedRestartTest, RollingRestartsAndPowerLossesReplaceNothing) {
 
 class RestartingLogMemberTest : public testing::Test {
  protected:
-  static ClusterConfig MakeAutomaticConfig() {
-    ClusterConfig config = SetLogMemberCount(MakeScenarioConfig(ChooseRoles(5)), 3);
+  static ClusterConfig MakeAutomaticConfig(ClusterConfig config) {
     config.has_fixed_roles = false;
     config.keeps_resume_tokens = true;
     config.options.replacement_timeout = kReplacementTimeout;
     return config;
   }
 
-  RestartingLogMemberTest() { scenario.WaitUntilSettled(); }
+  explicit RestartingLogMemberTest(
+      ClusterConfig config = SetLogMemberCount(MakeScenarioConfig(ChooseRoles(5)), 3))
+      : scenario(MakeAutomaticConfig(std::move(config))) {
+    scenario.WaitUntilSettled();
+  }
 
   void RestartNodes(const std::vector<NodeId>& nodes, int restart_count) {
     for (int count = 0; count < restart_count; ++count) {
@@ -172,8 +175,19 @@ class RestartingLogMemberTest : public testing::Test {
 
   std::vector<NodeId> GetMembers() { return GetLogMembers(scenario.cluster().GetPlacement()); }
 
-  Scenario scenario{MakeAutomaticConfig()};
+  Scenario scenario;
 };
+
+class LogWithoutSpareNodeTest : public RestartingLogMemberTest {
+ protected:
+  LogWithoutSpareNodeTest() : RestartingLogMemberTest(MakeScenarioConfig(ChooseRoles(5))) {}
+};
+
+TEST_F(LogWithoutSpareNodeTest, RestartingMemberStays) {
+  ASSERT_EQ(GetMembers().size(), 5);
+  RestartNodes({4}, 12);
+  EXPECT_EQ(GetMembers().size(), 5);
+}
 
 TEST_F(RestartingLogMemberTest, MemberIsReplacedAlthoughItAnswersInEachBoot) {
   const NodeId node = scenario.monitor().status().leader;

@@ -218,7 +218,7 @@ std::string Reconciler::DescribeBlockedChange(const wire::Placement& placement) 
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   const auto get_health = [this, first_new_id = placement.next_node_id()](NodeId node) {
     if (node >= first_new_id) return NodeHealth::kHealthy;
-    if (reports_.IsNodeInCrashLoop(node)) return NodeHealth::kFailed;
+    if (reports_.IsNodeInCrashLoop(node)) return NodeHealth::kInCrashLoop;
     if (const std::optional<NodeHealth> health = log_contacts_.FindHealth(node)) return *health;
     const ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, Slot());
     if (condition.is_healthy) return NodeHealth::kHealthy;

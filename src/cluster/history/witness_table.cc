@@ -39,6 +39,8 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
   }
   const size_t majority_size = GetMajoritySize(reports.size(), removed_count);
   if (majority_size > reports.size()) return {};
+  // Such a replacement is no sole established node.
+  if (removed_count > 0 && placement.nodes(0).id() >= GetEstablishedIdLimit(placement)) return {};
   const auto get_majority_value = [&](auto field) {
     std::ranges::sort(reports, std::greater(), field);
     return std::invoke(field, reports[majority_size - 1]);

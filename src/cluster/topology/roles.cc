@@ -172,7 +172,7 @@ void SelectForests(std::vector<Candidate>& candidates, const wire::Placement& pl
 
 void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
   count += std::ranges::count_if(candidates, [](const Candidate& each) {
-    return each.roles.log && each.health == NodeHealth::kFailed;
+    return each.roles.log && each.health >= NodeHealth::kInCrashLoop;
   });
   const bool is_shrinking = std::cmp_greater(
       std::ranges::count_if(candidates,
@@ -181,8 +181,9 @@ void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
   SelectNodes(candidates, &NodeRoles::log, count, [is_shrinking](const Candidate& each) {
     const bool is_member = each.previous_roles.log;
     return std::tuple((!is_member || is_shrinking) && each.health != NodeHealth::kHealthy,
-                      each.health == NodeHealth::kFailed, each.zone->selected_count,
-                      each.roles.forest, !is_member, -each.zone->unused_count, each.node->id());
+                      each.health == NodeHealth::kFailed, each.health == NodeHealth::kInCrashLoop,
+                      each.zone->selected_count, each.roles.forest, !is_member,
+                      -each.zone->unused_count, each.node->id());
   });
 }
 
@@ -265,9 +266,9 @@ std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
   std::vector<NodeId> members = FindNodes(placement, &NodeRoles::log);
   const size_t member_count = std::max(kReplicaCount, GetLogMemberCount(placement, get_health));
   while (members.size() > member_count) {
-    const auto failed = std::ranges::find(members, NodeHealth::kFailed, get_health);
-    if (failed == members.end()) break;
-    members.erase(failed);
+    const auto worst = std::ranges::max_element(members, {}, get_health);
+    if (get_health(*worst) < NodeHealth::kInCrashLoop) break;
+    members.erase(worst);
   }
   return members;
 }

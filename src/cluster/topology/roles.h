@@ -8,10 +8,13 @@
 
 namespace spantree {
 
+// From the best to the worst.
 enum class NodeHealth : uint8_t {
   kHealthy,
   kUnknown,  // Keeps its roles, but is the last choice for another one.
-  kFailed,   // For at least the replacement timeout.
+  // It still votes for a part of the time, so it leaves the log only for a substitute.
+  kInCrashLoop,
+  kFailed,  // For at least the replacement timeout.
 };
 using HealthSource = std::function<NodeHealth(NodeId)>;
 // Whether a node has the memory for a replica of the forest at its present size.
