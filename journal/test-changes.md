@@ -440,3 +440,44 @@ A model that wrote none of the code or tests read every change to an existing te
 | The simulator's recoveries prefer an intact log | The same scenarios as before. So **no seed covers the new default**, a recovery from later checkpoints; only unit and process tests do. |
 | `test_connector_rollback.py` and the pipe test of `test_known_limits.py` are deleted | Both were expected failures. `test_previous_release_ignores_the_keys_and_chunks_of_an_abandoned_copy` and `test_first_million_rows_of_a_pipe_are_validated_in_any_mode` assert the same. |
 | Aligned reads, unfinished restores and colliding link keys within one database are no longer expected failures | Stricter |
+
+## Review of the changes from 43b8da6b to c4d8cc85
+
+An independent reviewer (a model), who wrote none of the code or tests, read every change to an existing test, harness, model guard and mutation.
+It compiled nothing, and ran only the import in the last table.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| The model excuses an image or an empty disk of the last remaining node, and `DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved` no longer expects the wait | The old check was right. This **narrows the fault model**, by [decision](bug-dead-node-of-two-blocks-growth.md), and the guarantees say so. The clause at first also covered one-node clusters without a removal; it now requires one. |
+| `test_batch_that_cannot_fit_fails_long_before_the_timeout` passed `--atomic` | **Restored.** It had caught an incompatibility: 0.2.0 documents a call of up to 100,000 updates as atomic, and the clients had begun to halve it. |
+| `test_path_options.py` no longer expects the refusal of `nas-01:30/nightly` | **Weaker, by [decision](bug-url-becomes-local-directory.md).** That path cannot be told from `backup-23:59`, which 0.2.0 accepts. |
+| `test_largest_write_fits` resets the peak before each attempt | It gains a check against the bound itself, and one after the import. It loses the peaks between one write's check and the next attempt. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `NodeLossTest` allows 51 peers instead of 48 on 1,000 nodes | The old limit was 44 other hubs and 4 more nodes. Seven voters and 41 forest nodes make that 47 and 4. The limits for 100 nodes and during failures are unchanged. |
+| `ThirdCopyTest` accepts one `OUTCOME_UNKNOWN` while it fills the log | The old set-up failed if the leader yielded during a write, which is permitted. It still requires `DISK_FULL`, and the later assertions are unchanged. |
+| `GatewayOfAFollowerSendsOneCopyAndReceivesNone` counts no chunk that its filter drops | The old count was wrong. The assertions are unchanged. |
+| `ControlProtocolTest` expects `idle` instead of `replaced` | That node never had a replica. |
+| Three tests of `CheckpointTransferTest` block the urgent disk lane | The source now reads there. A new test covers the bulk lane. |
+| `ADeadNodeCancelsTheSplitUntilItReturns` runs at protocol version 6 | The same assertions. Two new tests cover version 7, with and without a substitute. |
+| The planner's test model ends a resize's backoff after one step | It has no clock. `TheDelayAfterEachCancellationDoublesAlsoUnderNewLeaders` checks the delay. |
+| `FencedServiceTest` and its mutation expect the protocol version to be stored before the next write, not before the next message | An intended change. `test_finalization.py` checks the order on a real node. |
+| The removal of half of the nodes uses two of four instead of one of two | The same assertions, on the smallest cluster that still waits |
+| `LateSurvivorLoadsNoCheckpointWithALostWrite` names its source node, and two tests of `PlanTest` pass the new flag or protocol version 7 | The same plans as before. The simulator's other recoveries now use the default. |
+| `test_ordinary_import_stays_within_a_small_memory_limit` passes `--batch-rows 100000` | These are its former requests. The default import now halves its batches until the node is full, so the final put was rightly refused. In two such runs the node peaked at 87 of 150 MiB. |
+| The tests of admission use bytes and counts by slot, and `remaining_nodes_suffice` follows its code | The same values and defect. One request of puts that was exempt is now refused. |
+
+Stricter: `HubZoneLossTest` (380 ms instead of 500), `StarvedNodeTest`, the rolling restarts, and the tests that lost their `xfail` mark.
+`test_tls_limit_delays_and_evicts.py` also lost its two controls, which its remaining cases imply.
+
+### New tests that show less than their names
+
+| Test | Limit |
+|---|---|
+| `test_large_reads_during_an_overload_stay_within_a_small_limit` | An expected failure that had passed in every run. The tester's highest peaks needed a paused node, which it lacks. |
+| `test_forest_node_with_a_path_catches_up_within_its_limit` | It runs only with `SPANTREE_LARGE_TESTS`, so not in CI. |
