@@ -11,7 +11,8 @@ A node counts as failed only while most voters have not restarted repeatedly, si
 
 **A regression**, found by an independent tester (a model). The first version counted such a node as failed, which also lowered the number of members. A log of five
 without a spare node thus dropped a voter that was running, and then stopped after two other failures. A crash loop is now a state of its own, which only selects a substitute.
-`LogWithoutSpareNodeTest.RestartingMemberStays` shows it.
+`LogWithoutSpareNodeTest.RestartingMemberStays` shows it. The same tester then found that this state hid a later death, since only a report ends it.
+A node now has the worse of its two states, which `MemberThatStaysDownAfterACrashLoopLeaves` checks.
 
 **Rejected.** A mark in the cluster map. Each boot would need a map revision, which voids the claims for a truncation.
 

@@ -189,6 +189,13 @@ TEST_F(LogWithoutSpareNodeTest, RestartingMemberStays) {
   EXPECT_EQ(GetMembers().size(), 5);
 }
 
+TEST_F(LogWithoutSpareNodeTest, MemberThatStaysDownAfterACrashLoopLeaves) {
+  RestartNodes({4}, 12);
+  scenario.GetMachine(4).Crash();
+  scenario.world().RunFor(3 * kReplacementTimeout);
+  EXPECT_EQ(GetMembers().size(), 4);
+}
+
 TEST_F(RestartingLogMemberTest, MemberIsReplacedAlthoughItAnswersInEachBoot) {
   const NodeId node = scenario.monitor().status().leader;
   RestartNodes({node}, 4);

@@ -218,11 +218,14 @@ std::string Reconciler::DescribeBlockedChange(const wire::Placement& placement) 
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   const auto get_health = [this, first_new_id = placement.next_node_id()](NodeId node) {
     if (node >= first_new_id) return NodeHealth::kHealthy;
-    if (reports_.IsNodeInCrashLoop(node)) return NodeHealth::kInCrashLoop;
-    if (const std::optional<NodeHealth> health = log_contacts_.FindHealth(node)) return *health;
+    // Only a report ends a crash loop, so a node that stays down must still become kFailed.
+    const NodeHealth best_health =
+        reports_.IsNodeInCrashLoop(node) ? NodeHealth::kInCrashLoop : NodeHealth::kHealthy;
+    if (const std::optional<NodeHealth> health = log_contacts_.FindHealth(node))
+      return std::max(*health, best_health);
     const ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, Slot());
-    if (condition.is_healthy) return NodeHealth::kHealthy;
-    return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
+    if (condition.is_healthy) return best_health;
+    return condition.is_failed ? NodeHealth::kFailed : std::max(NodeHealth::kUnknown, best_health);
   };
   return {get_health, get_condition_, context_.options, IsLogNearlyFull(context_, reports_)};
 }
