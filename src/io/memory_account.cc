@@ -132,16 +132,10 @@ std::optional<Error> MemoryReservation::TryGrowBeyondGuarantee(uint64_t added_by
   const uint64_t required_bytes = account_->MeasureWithPendingBytes(
       pending_bytes, byte_count < kMinBytesToReleasePages ? UINT64_MAX : max_bytes);
   const bool may_overdraw = byte_count <= MemoryAccount::kMaxOverdraftBytes;
-  // An overdraft beyond the margin borrows the reserves of the replicas, which need them while
-  // their compaction is behind. That ends with the overload, so the read can be retried.
-  const bool must_yield =
-      use_ != MemoryUse::kWrite &&
-      account_->excess_bytes_ > account_->limit_bytes() / kLimitBytesPerGuaranteedByte &&
-      pending_bytes > (account_->limit_bytes() - account_->threshold_bytes()) / 2;
-  if (required_bytes > max_bytes && may_overdraw && !must_yield && !grant_.is_overdraft) {
+  if (required_bytes > max_bytes && may_overdraw && !grant_.is_overdraft) {
     grant_.is_overdraft = !totals().has_overdraft.exchange(true);
   }
-  if (required_bytes <= max_bytes || (may_overdraw && !must_yield && grant_.is_overdraft)) {
+  if (required_bytes <= max_bytes || (may_overdraw && grant_.is_overdraft)) {
     totals().further_bytes += added_bytes;
     grant_.byte_count = byte_count;
     grant_.unallocated_bytes += added_bytes;

@@ -46,17 +46,6 @@ TEST_F(MemoryAccountTest, SmallReservationNeedsNoMeasurement) {
   EXPECT_EQ(measurement_count, 0);
 }
 
-TEST_F(MemoryAccountTest, LargeReadDoesNotOverdrawWhileACompactionIsBehind) {
-  resident_mebibytes = 900;
-  PeakExcess excess(account);
-  excess.SetByteCount(20 * kMebibyte);
-  MemoryReservation read = MakeReservation(MemoryUse::kRead);
-  EXPECT_EQ(Resize(read, 60), wire::OVERLOADED);
-  EXPECT_EQ(Resize(read, 40), std::nullopt);
-  excess.SetByteCount(0);
-  EXPECT_EQ(Resize(read, 60), std::nullopt);
-}
-
 TEST_F(MemoryAccountTest, ReadsEndAtTheThresholdAndWritesAtTheLimit) {
   account->SetPeakArrayBytes(ServiceKind::kForest, 150 * kMebibyte);
   account->SetPeakArrayBytes(ServiceKind::kShard, 50 * kMebibyte);
