@@ -441,10 +441,10 @@ A model that wrote none of the code or tests read every change to an existing te
 | `test_connector_rollback.py` and the pipe test of `test_known_limits.py` are deleted | Both were expected failures. `test_previous_release_ignores_the_keys_and_chunks_of_an_abandoned_copy` and `test_first_million_rows_of_a_pipe_are_validated_in_any_mode` assert the same. |
 | Aligned reads, unfinished restores and colliding link keys within one database are no longer expected failures | Stricter |
 
-## Review of the changes from 43b8da6b to c4d8cc85
+## Review of the changes from 43b8da6b to e596a550
 
 An independent reviewer (a model), who wrote none of the code or tests, read every change to an existing test, harness, model guard and mutation.
-It compiled nothing, and ran only the import in the last table.
+It compiled nothing, and ran only the import in the second table.
 
 ### Weaker
 
@@ -471,6 +471,7 @@ It compiled nothing, and ran only the import in the last table.
 | `LateSurvivorLoadsNoCheckpointWithALostWrite` names its source node, and two tests of `PlanTest` pass the new flag or protocol version 7 | The same plans as before. The simulator's other recoveries now use the default. |
 | `test_ordinary_import_stays_within_a_small_memory_limit` passes `--batch-rows 100000` | These are its former requests. The default import now halves its batches until the node is full, so the final put was rightly refused. In two such runs the node peaked at 87 of 150 MiB. |
 | The tests of admission use bytes and counts by slot, and `remaining_nodes_suffice` follows its code | The same values and defect. One request of puts that was exempt is now refused. |
+| `LargeReadDoesNotOverdrawWhileACompactionIsBehind` is deleted | [Its rule was reverted](bug-reads-exceed-memory-of-full-node.md), because an existing test failed. That test is unchanged. |
 
 Stricter: `HubZoneLossTest` (380 ms instead of 500), `StarvedNodeTest`, the rolling restarts, and the tests that lost their `xfail` mark.
 `test_tls_limit_delays_and_evicts.py` also lost its two controls, which its remaining cases imply.
