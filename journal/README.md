@@ -463,6 +463,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
+- [bug-restarted-cell-stalls-writes](bug-restarted-cell-stalls-writes.md): A coordinator that restarts beside a dead leader stalls large writes (open)
 - [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery
 - [bug-restore-exceeds-small-memory-limit](bug-restore-exceeds-small-memory-limit.md): A restore took a very small node beyond its memory limit
 - [bug-restore-holds-replaced-links](bug-restore-holds-replaced-links.md): A backup from after a reload did not fit into an equal cluster

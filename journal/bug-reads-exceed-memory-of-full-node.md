@@ -27,4 +27,4 @@ and `test_full_node_answers_a_connecting_subtree_by_the_size_of_its_result` fail
 **Cost.** Under heavy updates, a slow export from a nearly full node ends earlier.
 
 **Tests.** Two tests named `ExportOf...EndsIfTheNextRebuildWouldNotFit`.
-`test_large_reads_during_an_overload_stay_within_a_small_limit` is an expected failure. It has passed in each run so far; the tester reached 259 to 261 MiB in longer trials.
+`test_large_reads_during_an_overload_stay_within_a_small_limit` is an expected failure. With a paused node and an export it peaked at 252 to 265 MiB in four runs.

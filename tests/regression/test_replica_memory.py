@@ -106,7 +106,10 @@ def test_large_reads_during_an_overload_stay_within_a_small_limit(make_cluster):
         ("/v1/what-if", encode_updates(DELETE, numpy.arange(100_000))),
         ("/v1/queries", json.dumps({"queries": [query] * 100_000})),
         ("/v1/tree/links?order=cost_desc&limit=250000", None),
+        ("/v1/links", None),
     ]
+    # A read that waits for this node retains its view of the forest.
+    cluster.pause_node(min({1, 2} - {cluster.find_leader(0)}))
     with ThreadPoolExecutor() as executor:
         writes = executor.submit(reprice_links, cluster, link_count, batch_size=48_000)
 
