@@ -321,6 +321,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
 - [bug-hung-leader-stays-beside-hung-read](bug-hung-leader-stays-beside-hung-read.md): A leader whose write hung stayed if a read hung on a follower
 - [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
+- [bug-idle-cluster-refuses-puts-after-deletes](bug-idle-cluster-refuses-puts-after-deletes.md): A full cluster refused puts after 40% of its links were deleted (open)
 - [bug-idle-node-is-no-relay](bug-idle-node-is-no-relay.md): A node that reached both sides of a partition was never tried as a relay
 - [bug-idle-node-refuses-large-write](bug-idle-node-refuses-large-write.md): An idle node refused a write as large as its previous ones
 - [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
