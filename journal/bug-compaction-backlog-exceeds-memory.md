@@ -48,3 +48,15 @@ instead of 520,000, and 79,000 instead of 440,000 with a disk of 1 MB/s. These a
 ## Tests
 
 `CompactionBacklogTest` and `ForestBudgetTest` check the waits. In `test_forest_node_catches_up_within_its_limit`, a node of 288 MiB reached 396 before and 190 after.
+
+## The lag with enough memory
+
+`bench/run.sh tree-hits --sites 5000000 --duration 20` ran alternately on an idle machine, before and after all the fixes for memory and failovers. Every run was verified.
+
+| | 43b8da6b | af933db1 |
+|---|---|---|
+| Lag p50, ms | 20.4; 19.7; 18.7 | 18.4; 18.7; 17.2 |
+| Lag p99.9, ms | 94; 107; 118 | **375**; 144; 93 |
+| CPU seconds, with the import and the verification | 836; 740; 726 | 713; 734; 747 |
+
+The run with 375 was not traced, and its host withheld little. A regression of the tail is not excluded.
