@@ -20,3 +20,12 @@ Seed 35002565 failed later, 1 of 10,000. A delta now [proves the commit](bug-for
 forced history, while the incident still counted that list as uncommitted. It now reads the same evidence from the disks, and again requires one outcome.
 
 **Cost.** None measured.
+
+## Two failures in 80,000 seeds (open)
+
+The seeds 91000000 to 91009999 ran in each of eight modes, nine tenths of them with 13fdfea8. Neither failure is fixed, and neither has a test yet.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| `--old-disks` 91008857 | The plan of a recovery is refused: no survivor has a checkpoint of slot 3 that the log continues, and one has a later one. | Not diagnosed. It may be the [known refusal after a later election](../README.md#known-issues). The seed passes with 43b8da6b, whose simulated operator did not use the plan's default. |
+| `--liveness --repairs` 91009004 | The read index is four versions above the last epoch, which `CheckReadIndex` forbids at protocol version 7. | A leader changed during the rise of the version. By reading, it began at the end of its log as version 6 requires, so reads wait for one epoch. |
