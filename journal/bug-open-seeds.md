@@ -23,9 +23,9 @@ forced history, while the incident still counted that list as uncommitted. It no
 
 ## Two failures in 80,000 seeds (open)
 
-The seeds 91000000 to 91009999 ran in each of eight modes, nine tenths of them with 13fdfea8. Neither failure is fixed, and neither has a test yet.
+The seeds 91000000 to 91009999 ran in each of eight modes, nine tenths of them with 13fdfea8.
 
 | Seed | Failure | What is known |
 |---|---|---|
-| `--old-disks` 91008857 | The plan of a recovery is refused: no survivor has a checkpoint of slot 3 that the log continues, and one has a later one. | Not diagnosed. It may be the [known refusal after a later election](../README.md#known-issues). The seed passes with 43b8da6b, whose simulated operator did not use the plan's default. |
+| `--old-disks` 91008857 | The plan of a recovery is refused: no survivor has a checkpoint of slot 3 that the log continues. | Fixed. The refusal was right, and the [simulated operator chose the wrong log](bug-repeated-plan-chooses-old-log.md). |
 | `--liveness --repairs` 91009004 | The read index is four versions above the last epoch, which `CheckReadIndex` forbids at protocol version 7. | A leader changed during the rise of the version. By reading, it began at the end of its log as version 6 requires, so reads wait for one epoch. |

@@ -35,7 +35,7 @@ wire::RecoveryPlan CreateRecoveryPlan(SimulatedCluster& cluster, const std::set<
 }
 
 // That is the highest log of the newest generation, unless nodes that lack its plan have formed a
-// majority and continued the former one.
+// majority and continued a former one.
 NodeId FindSourceNode(SimulatedCluster& cluster, const std::set<NodeId>& survivors) {
   std::map<NodeId, wire::History> logs;
   for (const NodeId node : survivors)
@@ -44,17 +44,18 @@ NodeId FindSourceNode(SimulatedCluster& cluster, const std::set<NodeId>& survivo
   const auto get_rank = [&](NodeId node) {
     return std::pair(GetLastTimeline(logs[node]).forced_count(), get_position(node));
   };
-  // The history that the newest generation continues, and the position at which it does.
-  wire::History former_history = logs[std::ranges::max(survivors, {}, get_rank)];
-  std::optional<LogPosition> base_position;
-  while (!base_position && !former_history.timelines().empty()) {
-    const wire::Timeline& last = GetLastTimeline(former_history);
-    if (last.is_offline_recovery()) base_position = DecodePosition(last.base_position());
-    former_history.mutable_timelines()->RemoveLast();
+  // The generations that precede the newest one, and the positions at which plans have ended them.
+  wire::History history = logs[std::ranges::max(survivors, {}, get_rank)];
+  std::map<uint64_t, LogPosition> end_positions;
+  while (!history.timelines().empty()) {
+    const wire::Timeline last = GetLastTimeline(history);
+    history.mutable_timelines()->RemoveLast();
+    if (last.is_offline_recovery())
+      end_positions[GetGenerationId(history)] = DecodePosition(last.base_position());
   }
   const auto continues_former_generation = [&](NodeId node) {
-    return base_position && GetGenerationId(logs[node]) == GetGenerationId(former_history) &&
-           get_position(node) > *base_position;
+    const auto end = end_positions.find(GetGenerationId(logs[node]));
+    return end != end_positions.end() && get_position(node) > end->second;
   };
   return cluster.GetNodeId(std::ranges::max(survivors, {}, [&](NodeId node) {
     return std::pair(continues_former_generation(node), get_rank(node));

@@ -128,7 +128,11 @@ TEST(OfflineRecoveryTest, ThirdPlanRepairsTwoPartlyAppliedOnes) {
   ExpectPlanToBeRefused(scenario, 0, first_plan);
 }
 
-TEST(OfflineRecoveryTest, NewPlanContinuesAMajorityThatHasRunWithoutTheFirstPlan) {
+// The parameter is the number of plans that only one node has applied.
+using PartlyAppliedPlanTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(PlanCounts, PartlyAppliedPlanTest, testing::Values(1, 2));
+
+TEST_P(PartlyAppliedPlanTest, NewPlanContinuesAMajorityThatHasRunWithoutTheFirstPlan) {
   ClusterConfig config = MakeScenarioConfig(ChooseRoles(3));
   config.keeps_resume_tokens = true;
   RecoveryScenario scenario(config);
@@ -139,6 +143,11 @@ TEST(OfflineRecoveryTest, NewPlanContinuesAMajorityThatHasRunWithoutTheFirstPlan
   const wire::RecoveryPlan first_plan = CreateRecoveryPlan(scenario.cluster(), {0, 1, 2});
   const NodeId applied_node = first_plan.source_node();
   ASSERT_EQ(scenario.ApplyPlan(applied_node, first_plan), ApplyResult::kApplied);
+  for (int plan_index = 1; plan_index < GetParam(); ++plan_index) {
+    const wire::RecoveryPlan plan =
+        CreateRecoveryPlan(scenario.cluster(), {0, 1, 2}, {.source_node = applied_node});
+    ASSERT_EQ(scenario.ApplyPlan(applied_node, plan), ApplyResult::kApplied);
+  }
   const NodeList other_nodes{(applied_node + 1) % 3, (applied_node + 2) % 3};
   scenario.StartNodes(other_nodes);
   scenario.CommitRandomRequests(3);
