@@ -450,6 +450,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-replaced-copy-keeps-sessions](bug-replaced-copy-keeps-sessions.md): A replaced connector kept the sessions of its copy
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reply-reveals-write-before-epoch](bug-reply-reveals-write-before-epoch.md): Replies revealed writes before their epoch, or made all reads wait
+- [bug-names-reveal-write-before-epoch](bug-names-reveal-write-before-epoch.md): Site names and refusals revealed writes before their epoch
 - [bug-repriced-boundary-defeats-index](bug-repriced-boundary-defeats-index.md): One repricing of a boundary made every search there read all links
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
 - [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start

@@ -9,4 +9,4 @@
 | Rejected | Raising the read index only to the revealed write, which still blocks other clients, and must be logged for the next leader. Waiting for the whole log, which would make every close wait for other clients' writes. Exempting sessions from expiry, which would change the state machine that 0.2.0 shares. |
 | Tests | `RevealedWriteTest`. In every mode, the simulator checks the reads that follow a session's end, and that no read index exceeds the last epoch. It catches the mutations `session_ends_before_epoch` and `new_leader_raises_read_index`. |
 | Cost | These replies take as long as the write's acknowledgement would, and time out while a slot is down. Each member updates one or two map entries per write of a session. Before protocol version 7 a leader change still delays reads, since the predecessor may have run 0.2.0. So does one in the first moments of a cluster, before its map is in the log. |
-| Not covered | The writes of a bulk run, which are confirmed before their epoch by design, site names, which are readable from their commit on, and the 409 of a link id guard. `tests/regression/test_write_visibility.py` shows the last two as `xfail`. |
+| Not covered | The writes of a bulk run, which are confirmed before their epoch by design. [Site names and refusals](bug-names-reveal-write-before-epoch.md) were fixed later. |

@@ -62,12 +62,15 @@ void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
   reply.set_has_more_site_names(end < lines.size());
 }
 
-bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines) {
+bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines,
+                     size_t byte_count) {
   bool is_complete = !sites.ids().empty();
   for (const uint64_t id : sites.ids()) {
     const std::string_view name = table.FindName(SiteId(id));
-    is_complete &= !name.empty();
-    if (!name.empty()) lines.append(name) += '\n';
+    const bool is_found =
+        !name.empty() && std::cmp_less(name.data() - table.lines().data(), byte_count);
+    is_complete &= is_found;
+    if (is_found) lines.append(name) += '\n';
   }
   return is_complete;
 }

@@ -43,7 +43,9 @@ class Catalog {
 // The page of `lines` after the prefix that `request` describes, or the first if that differs.
 void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
                       wire::CatalogReply& reply);
-// Appends the lines of those `sites` that have a name. Returns false unless that is all of them.
-bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines);
+// Appends the lines of those `sites` that have a name in the first `byte_count` bytes of
+// table.lines(). Returns false unless that is all of them.
+bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines,
+                     size_t byte_count = SIZE_MAX);
 
 }  // namespace spantree

@@ -132,13 +132,23 @@ void LogState::RecordWrite(const Entry& entry) {
   wire::WriteEffects effects;
   SPANTREE_CHECK(effects.ParseFromArray(prefix.data(), static_cast<int>(prefix.size())), "index={}",
                  header.index);
+  const size_t name_byte_offset = catalog_.CountSiteNameBytes();
   catalog_.RecordWrite(header.session, last_header_.version, header.update_count, effects);
-  if (header.session == SessionId()) return;
+  const bool has_session = header.session != SessionId();
+  const bool is_bulk = header.bulk_role != BulkRole::kNone;
   if (header.update_count > 0) {
-    pending_writes_.RecordWrite(header.session,
-                                catalog_.job_table().FindJobOfSession(header.session),
-                                header.version, /*is_bulk=*/header.bulk_role != BulkRole::kNone);
+    const wire::Job* job =
+        has_session ? catalog_.job_table().FindJobOfSession(header.session) : nullptr;
+    pending_writes_.RecordWrite(header.session, job, header.version, is_bulk);
   }
+  if (!effects.new_site_names().empty()) {
+    // A write that is confirmed without an epoch still reveals the earlier ones of its session.
+    const bool awaits_epoch = header.update_count > 0 && !is_bulk;
+    pending_writes_.RecordSiteNames(
+        name_byte_offset,
+        awaits_epoch ? header.version : pending_writes_.GetSessionVersion(header.session));
+  }
+  if (!has_session) return;
   const uint64_t request_hash = prefix.empty() ? header.payload_hash : effects.request_hash();
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
                              {{last_header_.version + 1, header.version}, request_hash});

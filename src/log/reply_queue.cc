@@ -26,6 +26,12 @@ bool ReplyQueue::IsFull() const {
          kMaxPendingReplies;
 }
 
+Version ReplyQueue::GetReadIndex(const LogState& committed) const {
+  // The epoch of a bulk run that precedes a recovery ends at a lost version.
+  const Version gap_end = GetGapEnd(committed.restore().lost_versions());
+  return std::max({inherited_version_, GetAcknowledgedVersion(committed), gap_end});
+}
+
 void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply,
                                   Version revealed_version) {
   replies_.push_back({caller, raft_.log().GetLastIndex(), std::move(reply), revealed_version});
@@ -82,10 +88,7 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
   ReplyAfterConfirmation(caller, round, /*request_bytes=*/0, [this](const LogState& committed) {
     wire::Message message;
     wire::LogBounds& bounds = *message.mutable_log()->mutable_bounds() = committed.GetBounds();
-    // The epoch of a bulk run that precedes a recovery ends at a lost version.
-    const Version gap_end = GetGapEnd(bounds.lost_versions());
-    bounds.set_observable_version(
-        std::max({inherited_version_, GetAcknowledgedVersion(committed), gap_end}).value);
+    bounds.set_observable_version(GetReadIndex(committed).value);
     bounds.set_placement_revision(committed.placement().revision());
     return ReadReply{std::move(message)};
   });

@@ -29,6 +29,8 @@ class ReplyQueue {
       : rpc_(rpc), raft_(raft), options_(options), inherited_version_(inherited_version) {}
 
   bool IsFull() const;
+  // Every linearizable read that starts from now on is at this version or later.
+  Version GetReadIndex(const LogState& committed) const;
   // Sends `reply` once the last entry of the log is committed. It must be small, since only the
   // number of these is limited, and a full disk delays the commit without a bound.
   void ReplyAfterCommit(const Caller& caller, wire::Message reply, Version revealed_version = {});

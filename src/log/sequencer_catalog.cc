@@ -68,13 +68,26 @@ Version GetRevealedJobVersion(const PendingWrites& writes, const wire::CatalogRe
   return request.has_delete_source() ? writes.GetJobVersion(request.delete_source()) : Version();
 }
 
-ReplyQueue::ReadReply FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
+Version GetRevealedVersionOfOthers(const PendingWrites& writes, const wire::CatalogRequest& request,
+                                   const Result<wire::CatalogReply>& result) {
+  // A refusal depends on all stored names, and lookups find an added name only after those.
+  if (request.has_add_site_names())
+    return request.is_dry_run() && result ? Version() : writes.GetSiteNameVersion();
+  const bool counts_all_updates =
+      result && (request.has_guard_link_ids() || result->other_update_count() > 0);
+  return counts_all_updates ? writes.GetLastVersion() : Version();
+}
+
+ReplyQueue::ReadReply FindSiteNames(const wire::SiteIds& sites, const LogState& committed,
+                                    Version read_index) {
   if (const auto error = CheckRestoreIsComplete(committed)) return {MakeErrorMessage(*error)};
   const SiteNameTable& names = committed.catalog().GetSiteNames();
+  const size_t byte_count = committed.pending_writes().CountVisibleNameBytes(read_index);
   wire::Message message;
   wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
-  if (sites.ids().empty()) FillSiteNamePage(names.lines(), sites, reply);
-  AppendSiteNames(names, sites, *reply.mutable_site_names());
+  if (sites.ids().empty())
+    FillSiteNamePage(std::string_view(names.lines()).substr(0, byte_count), sites, reply);
+  AppendSiteNames(names, sites, *reply.mutable_site_names(), byte_count);
   return {std::move(message)};
 }
 
@@ -100,9 +113,11 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
   if (request.has_find_site_names()) {
     // Only a leader that has not been replaced knows that a name is absent.
     const wire::SiteIds& sites = request.find_site_names();
-    return replies_.ReplyAfterConfirmation(caller, raft_.StartConfirmationRound(),
-                                           sites.ids_size() * sizeof(SiteId),
-                                           std::bind_front(FindSiteNames, sites));
+    return replies_.ReplyAfterConfirmation(
+        caller, raft_.StartConfirmationRound(), sites.ids_size() * sizeof(SiteId),
+        [this, sites](const LogState& committed) {
+          return FindSiteNames(sites, committed, replies_.GetReadIndex(committed));
+        });
   }
 
   UpdateTailState();
@@ -118,14 +133,16 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
   // A start adds its session's own writes to the job, but its reply does not reveal them.
   const Version job_version = GetRevealedJobVersion(tail_.pending_writes(), request);
   const Result<wire::CatalogReply> result = ChangeCatalog(request);
-  const Version session_version = GetRevealedVersion(request);
-  if (!result) return RefuseFinally(caller, result.error(), session_version);
+  const Version revealed_version =
+      std::max({job_version, GetRevealedVersion(request),
+                GetRevealedVersionOfOthers(tail_.pending_writes(), request, result)});
+  if (!result) return RefuseFinally(caller, result.error(), revealed_version);
   wire::Message message;
   *message.mutable_log()->mutable_catalog_reply() = *result;
   if (request.has_add_site_names() && !request.is_dry_run()) {
-    return replies_.ReplyAfterCommitRecord(caller, std::move(message));
+    return replies_.ReplyAfterCommitRecord(caller, std::move(message), revealed_version);
   }
-  replies_.ReplyAfterCommit(caller, std::move(message), std::max(session_version, job_version));
+  replies_.ReplyAfterCommit(caller, std::move(message), revealed_version);
 }
 
 // Fields of another body than the request's are 0, which is no session.

@@ -122,17 +122,25 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write,
       write.sequence() > tail_.sessions().at(SessionId(write.session())).last_sequence + 1) {
     return HoldEarlyWrite(caller, std::move(write));
   }
-  if (const auto error = CheckWriteAgainstCatalog(write)) return RefuseFinally(caller, *error);
+  const PendingWrites& writes = tail_.pending_writes();
+  if (const auto error = CheckWriteAgainstCatalog(write)) {
+    return RefuseFinally(caller, *error,
+                         error->code == wire::CONFLICT ? writes.GetLastVersion() : Version());
+  }
   Result<std::string> new_site_names = AdmitSiteNames(write.site_names(), write.look_alike_keys());
-  if (!new_site_names) return RefuseFinally(caller, new_site_names.error());
+  if (!new_site_names)
+    return RefuseFinally(caller, new_site_names.error(), writes.GetSiteNameVersion());
   AppendWrite(caller, std::move(write), counts, std::move(*new_site_names));
 }
 
 // Returns true if `write` is new and within its session's window. Otherwise it answers `caller`.
 bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& write) {
   const SessionId id(write.session());
+  const auto refuse_write = [&](const Error& error) {
+    RefuseFinally(caller, error, tail_.pending_writes().GetSessionVersion(id));
+  };
   if (const std::optional<Error> error = CheckSession(id)) {
-    RefuseFinally(caller, *error, tail_.pending_writes().GetSessionVersion(id));
+    refuse_write(*error);
     return false;
   }
 
@@ -143,19 +151,17 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
   }
   const AppliedWrite* original = session.FindWrite(sequence);
   if (original == nullptr) {
-    RefuseFinally(caller, {wire::SEQUENCE_CONFLICT,
-                           fmt::format("sequence {} is outside the window of {} requests around "
-                                       "the last accepted sequence {} of session {}",
-                                       sequence, kSessionWindow, session.last_sequence, id)});
+    refuse_write({wire::SEQUENCE_CONFLICT,
+                  fmt::format("sequence {} is outside the window of {} requests around "
+                              "the last accepted sequence {} of session {}",
+                              sequence, kSessionWindow, session.last_sequence, id)});
   } else if (original->payload_hash != ComputeRequestHash(write)) {
-    RefuseFinally(
-        caller, {wire::SEQUENCE_CONFLICT,
-                 fmt::format("sequence {} of session {} was used for other updates{}", sequence, id,
-                             write.has_source_offset() ? " or another offset" : "")});
+    refuse_write({wire::SEQUENCE_CONFLICT,
+                  fmt::format("sequence {} of session {} was used for other updates{}", sequence,
+                              id, write.has_source_offset() ? " or another offset" : "")});
   } else if (const std::string_view effect = FindUnstoredEffect(write); !effect.empty()) {
-    RefuseFinally(
-        caller, {wire::SEQUENCE_CONFLICT,
-                 fmt::format("sequence {} of session {} was used with {}", sequence, id, effect)});
+    refuse_write({wire::SEQUENCE_CONFLICT,
+                  fmt::format("sequence {} of session {} was used with {}", sequence, id, effect)});
   } else {
     RecordSessionUse(id);
     ReplyToWrite(caller, write, original->versions);
@@ -250,8 +256,12 @@ void Sequencer::ReplyToWrite(const Caller& caller, const wire::WriteProposal& wr
   const bool is_bulk_request = write.bulk_role() != 0;
   if (write.update_count() == 0) {
     // No epoch follows it either, but it reveals that the session's earlier writes are stored.
-    replies_.ConfirmBulkWrite(caller, VersionRange(),
-                              tail_.pending_writes().GetSessionVersion(SessionId(write.session())));
+    // Lookups find its names only after those that precede them.
+    const PendingWrites& writes = tail_.pending_writes();
+    replies_.ConfirmBulkWrite(
+        caller, VersionRange(),
+        std::max(writes.GetSessionVersion(SessionId(write.session())),
+                 write.site_names().empty() ? Version() : writes.GetSiteNameVersion()));
   } else if (is_bulk_request && bulk_admission_.HasRunAtOrAfter(versions.last)) {
     replies_.ConfirmBulkWrite(caller, versions);
   } else {

@@ -1,6 +1,7 @@
 // A reply that reveals a write's outcome waits for that write's epoch, and no read waits for more.
 #include <gtest/gtest.h>
 
+#include "graph/site_names.h"
 #include "io/supported_protocols.h"
 #include "log/log_cluster.h"
 
@@ -11,6 +12,10 @@ using std::chrono_literals::operator""ms;
 
 constexpr Duration kSessionTimeout = 12'000ms;
 constexpr uint64_t kJobKey = 7;
+constexpr uint64_t kGuardedLinkId = 100;
+// Both have the same site id.
+constexpr const char* kPendingNameLine = "site-12855586\n";
+constexpr const char* kCollidingNameLine = "site-34307493\n";
 
 wire::CatalogRequest MakeJobStart(SessionId session, const std::string& source_name = "") {
   wire::CatalogRequest request;
@@ -29,6 +34,19 @@ wire::CatalogRequest MakeClose(SessionId session) {
 wire::CatalogRequest MakeSourceQuery() {
   wire::CatalogRequest request;
   request.mutable_find_sources();
+  return request;
+}
+
+wire::CatalogRequest MakeNameAddition(const std::string& lines) {
+  wire::CatalogRequest request;
+  request.set_add_site_names(lines);
+  return request;
+}
+
+wire::CatalogRequest MakeGuard(SessionId session) {
+  wire::CatalogRequest request;
+  request.mutable_guard_link_ids()->set_session(session.value);
+  request.mutable_guard_link_ids()->set_first_link_id(kGuardedLinkId);
   return request;
 }
 
@@ -51,6 +69,22 @@ class RevealedWriteTest : public testing::Test {
   void StorePendingWrite() {
     cluster.StartWrite(MakeSessionWrite(session, /*sequence=*/1, /*update_count=*/2));
     cluster.world().RunFor(100ms);
+  }
+  // Commits two puts of kGuardedLinkId and a new name, without a session and without their epoch.
+  void StorePendingPuts() {
+    const Update put{Operation::kPut, {.id = LinkId(kGuardedLinkId)}};
+    cluster.StartWrite({.update_count = 2,
+                        .encoded_updates = EncodeUpdates(std::vector{put, put}),
+                        .site_names = kPendingNameLine});
+    cluster.world().RunFor(100ms);
+  }
+  // Looks up the sites with the names in `lines`, or all sites.
+  std::string FindNames(std::string_view lines = {}) {
+    wire::CatalogRequest request;
+    wire::SiteIds& sites = *request.mutable_find_site_names();
+    for (const std::string_view name : SplitSiteNames(lines))
+      sites.add_ids(HashSiteName(name).value);
+    return CallCatalog(request).value().site_names();
   }
   // Commits the versions 1 to 4 as a bulk run of `session`, in two requests.
   void StageBulkRun() {
@@ -170,6 +204,110 @@ TEST_F(RevealedWriteTest, TakeoverWaitsForWriteThatPrecedesTheStartOfItsJob) {
   StorePendingWrite();
   ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
   EXPECT_TRUE(ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeJobStart(other_session))));
+}
+
+TEST_F(RevealedWriteTest, LookupsOmitNamesUntilTheirEpochAlsoAtTheNextLeader) {
+  ASSERT_TRUE(CallCatalog(MakeNameAddition("Aachen\n")));
+  StorePendingPuts();
+  const std::string all_lines = std::string("Aachen\n") + kPendingNameLine;
+  for (int term = 0; term < 2; ++term) {
+    EXPECT_EQ(FindNames(), "Aachen\n");
+    EXPECT_EQ(FindNames(all_lines), "Aachen\n");
+    cluster.RestartAll();
+    cluster.WaitUntilSettled();
+  }
+  ASSERT_TRUE(cluster.CommitDelta(/*epoch=*/1, /*version=*/2));
+  EXPECT_EQ(FindNames(), all_lines);
+  EXPECT_EQ(FindNames(all_lines), all_lines);
+}
+
+TEST_F(RevealedWriteTest, AdditionWaitsUntilLookupsFindItsName) {
+  StorePendingPuts();
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeNameAddition("Bonn\n"))));
+  EXPECT_EQ(FindNames("Bonn\n"), "Bonn\n");
+}
+
+TEST_F(RevealedWriteTest, OffsetWithoutUpdatesWaitsUntilLookupsFindItsName) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StorePendingPuts();
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(cluster.StartWrite(
+      {.session = session, .sequence = 1, .site_names = "Bonn\n", .source_offset = "a"})));
+  EXPECT_EQ(FindNames("Bonn\n"), "Bonn\n");
+}
+
+TEST_F(RevealedWriteTest, LookupsOmitNameThatFollowsAPendingWriteInItsSession) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session, "feed")));
+  StorePendingWrite();
+  const auto reply = cluster.StartWrite(
+      {.session = session, .sequence = 2, .site_names = "Bonn\n", .source_offset = "a"});
+  cluster.world().RunFor(100ms);
+  EXPECT_EQ(FindNames(), "");
+  EXPECT_TRUE(ExpectResultOnlyAfterEpoch(reply));
+  EXPECT_EQ(FindNames(), "Bonn\n");
+}
+
+TEST_F(RevealedWriteTest, DryRunWaitsOnlyIfItIsRefused) {
+  StorePendingPuts();
+  wire::CatalogRequest request = MakeNameAddition("Bonn\n");
+  request.set_is_dry_run(true);
+  EXPECT_TRUE(CallCatalog(request));
+  request.set_add_site_names(kCollidingNameLine);
+  EXPECT_EQ(GetErrorCode(ExpectResultOnlyAfterEpoch(StartCatalogCall(request))),
+            wire::INVALID_ARGUMENT);
+}
+
+TEST_F(RevealedWriteTest, RefusalOfTheNameOfAWriteWaits) {
+  StorePendingPuts();
+  WriteRequest request = MakeSessionWrite(session, /*sequence=*/1);
+  request.site_names = kCollidingNameLine;
+  EXPECT_EQ(GetErrorCode(ExpectResultOnlyAfterEpoch(cluster.StartWrite(request))),
+            wire::INVALID_ARGUMENT);
+}
+
+TEST_F(RevealedWriteTest, LinkIdConflictWaits) {
+  ASSERT_TRUE(CallCatalog(MakeGuard(session)));
+  StorePendingPuts();
+  EXPECT_EQ(
+      GetErrorCode(ExpectResultOnlyAfterEpoch(cluster.StartWrite(MakeSessionWrite(session, 1)))),
+      wire::CONFLICT);
+}
+
+TEST_F(RevealedWriteTest, VersionOfGuardWaits) {
+  StorePendingPuts();
+  EXPECT_EQ(ExpectResultOnlyAfterEpoch(StartCatalogCall(MakeGuard(session))).value().version(), 2);
+}
+
+TEST_F(RevealedWriteTest, SequenceConflictWaits) {
+  StorePendingWrite();
+  const auto reply = cluster.StartWrite(MakeSessionWrite(session, 1, /*update_count=*/3));
+  EXPECT_EQ(GetErrorCode(ExpectResultOnlyAfterEpoch(reply)), wire::SEQUENCE_CONFLICT);
+}
+
+TEST_F(RevealedWriteTest, RefusalToRestartAJobWithUpdatesWaits) {
+  wire::CatalogRequest request = MakeJobStart(session);
+  request.set_restarts_job(true);
+  ASSERT_TRUE(CallCatalog(request));
+  StorePendingWrite();
+  EXPECT_EQ(GetErrorCode(ExpectResultOnlyAfterEpoch(StartCatalogCall(request))), wire::CONFLICT);
+}
+
+TEST_F(RevealedWriteTest, UpdateCountOfOtherWritersWaits) {
+  ASSERT_TRUE(CallCatalog(MakeJobStart(session)));
+  StorePendingWrite();
+  ASSERT_TRUE(cluster.CommitDelta(/*epoch=*/1, /*version=*/2));
+  StorePendingPuts();
+  const auto reply = ExpectResultOnlyAfterRestOfRun(StartCatalogCall(MakeJobStart(other_session)));
+  EXPECT_EQ(reply.value().other_update_count(), 2);
+}
+
+TEST_F(RevealedWriteTest, BulkRunWithoutEpochDelaysNoNameAndNoGuard) {
+  WriteRequest request = MakeSessionWrite(session, /*sequence=*/1);
+  request.bulk_role = BulkRole::kContinuation;
+  request.site_names = "Aachen\n";
+  ASSERT_TRUE(cluster.Write(request));
+  EXPECT_TRUE(CallCatalog(MakeNameAddition("Bonn\n")));
+  EXPECT_EQ(FindNames(), "Aachen\nBonn\n");
+  EXPECT_TRUE(CallCatalog(MakeGuard(other_session)));
 }
 
 TEST_F(RevealedWriteTest, BulkRunWithoutEpochDelaysNoReply) {

@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fault_cluster import make_put, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 LEADER, SHARD_NODE = range(2)
 NEW_LINK_ID = 10
@@ -16,6 +15,10 @@ def cluster(make_cluster):
     cluster.node_flags = {LEADER: ["--role", "log+forest"], SHARD_NODE: ["--role", "shard"]}
     cluster.start_and_wait(cluster.members)
     return cluster
+
+
+def fetch_stored_version(cluster):
+    return cluster.fetch_json(LEADER, "/v1/status?detail=node")["version"]
 
 
 def is_name_listed(cluster):
@@ -32,20 +35,28 @@ def check_read_includes_revealed_write(cluster, is_write_revealed):
             cluster.send_request, LEADER, "/v1/updates?names=true", {"updates": updates}
         )
         # The leader refuses the write if it has already detected the pause.
-        wait_for_result(lambda: response.done() or is_name_listed(cluster), "the write is stored")
+        wait_for_result(
+            lambda: response.done() or fetch_stored_version(cluster) > initial_version,
+            "the write is stored",
+        )
         is_revealed = is_write_revealed()
         status, tree = cluster.send_request(LEADER, "/v1/tree")
         cluster.resume_node(SHARD_NODE)
     is_stale = status == 200 and int(tree["version"]) == initial_version
-    check_promise(not (is_revealed and is_stale), f"the read lacks the revealed write: {tree}")
+    assert not (is_revealed and is_stale), f"the read lacks the revealed write: {tree}"
 
 
-@mark_known_issue("a site name is readable from its commit on", is_strict=False)
 def test_read_includes_the_write_of_a_listed_site_name(cluster):
     check_read_includes_revealed_write(cluster, lambda: is_name_listed(cluster))
 
 
-@mark_known_issue("the refusal does not wait for the conflicting write's epoch", is_strict=False)
+def test_read_includes_the_write_of_a_site_name_that_a_query_accepts(cluster):
+    target = "/v1/tree/path-max?site_a=Aachen&site_b=Bonn"
+    check_read_includes_revealed_write(
+        cluster, lambda: cluster.send_request(LEADER, target)[0] == 200
+    )
+
+
 def test_read_includes_the_write_that_caused_a_conflict(cluster):
     session = cluster.fetch_json(LEADER, "/v1/sessions", {})["session"]
     cluster.fetch_json(
