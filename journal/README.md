@@ -525,6 +525,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-source-write-overtakes-failed-write](bug-source-write-overtakes-failed-write.md): A failed write applied after the same client's later write to a source
 - [bug-space-delimiter-shifts-columns](bug-space-delimiter-shifts-columns.md): The detected space delimiter shifted columns
 - [bug-space-delimiter-splits-titles](bug-space-delimiter-splits-titles.md): Titles of two words truncated site names
+- [bug-spare-cluster-hides-lost-links](bug-spare-cluster-hides-lost-links.md): A return from a spare cluster kept the links of lost transactions
 - [bug-spreadsheet-labels-become-sites](bug-spreadsheet-labels-become-sites.md): A spreadsheet's labels were stored as sites
 - [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster

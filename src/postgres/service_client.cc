@@ -38,4 +38,13 @@ Version ServiceClient::ReadVersion() {
       .version;
 }
 
+bool ServiceClient::IsRestoredOrRecovered() {
+  const auto status = Await<boost::json::value>(
+      [&](const auto& callback) { client.GetStatus("standard", callback); });
+  if (client.GetGenerationId() != 0 || status.as_object().contains("origin_cluster_id"))
+    return true;
+  if (!status.at("available").as_bool()) throw TransientError("the cluster is unavailable");
+  return false;
+}
+
 }  // namespace spantree::postgres

@@ -30,6 +30,8 @@ struct ServiceClient {
   std::vector<SourceState> ListSources();
   // Linearizable.
   Version ReadVersion();
+  // Whether the cluster has ever been restored from a backup, or recovered.
+  bool IsRestoredOrRecovered();
   // Of the first response.
   uint64_t GetClusterId() const { return client.GetFirstClusterId().value_or(0); }
 

@@ -2,7 +2,7 @@
 
 namespace spantree::postgres {
 
-ServiceWriter::ServiceWriter(const SyncOptions& options, const Connection& connection,
+ServiceWriter::ServiceWriter(const SyncOptions& options, Connection& connection,
                              std::string schema_id)
     : service_(options.client) {
   const auto source = service_.Await<SourceState>(
@@ -13,6 +13,7 @@ ServiceWriter::ServiceWriter(const SyncOptions& options, const Connection& conne
   next_offset_.schema_id = std::move(schema_id);
   next_offset_.server = connection.server();
   next_offset_.address_hash = connection.HashConfiguredAddresses();
+  next_offset_.incarnation_id = ReadIncarnationId(connection, options.GetObjectName());
   // The version of a restored cluster does not count the updates of its backup.
   if (next_offset_.cluster_id != service_.GetClusterId()) next_offset_.update_count = 0;
   next_offset_.cluster_id = service_.GetClusterId();

@@ -15,7 +15,7 @@ class ServiceWriter {
  public:
   // Fences the previous writer of the source. The new session lasts as long as this object, also
   // during a copy. The server of `connection` and `schema_id` become a part of each offset.
-  ServiceWriter(const SyncOptions& options, const Connection& connection, std::string schema_id);
+  ServiceWriter(const SyncOptions& options, Connection& connection, std::string schema_id);
 
   // Replaces SyncOffset::link_ids, with a range that is known to contain all links of the source.
   void SetLinkIdRange(const IdRange& link_ids) { next_offset_.link_ids = link_ids; }
@@ -26,6 +26,10 @@ class ServiceWriter {
 
   uint64_t GetClusterId() const { return next_offset_.cluster_id; }
   uint64_t GetGenerationId() const { return next_offset_.generation_id; }
+  bool IsInGeneration(uint64_t cluster_id, uint64_t generation_id) const {
+    return cluster_id == GetClusterId() && generation_id == GetGenerationId();
+  }
+  uint64_t GetIncarnationId() const { return next_offset_.incarnation_id; }
   // The service's offset once the pending write has succeeded. Empty if the source has none.
   const std::string& offset() const { return offset_; }
   // The service has acknowledged all transactions before it.

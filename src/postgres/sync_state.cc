@@ -39,7 +39,7 @@ constexpr const char* kSchemaAdditions = R"(
     ALTER TABLE {0}.state ADD IF NOT EXISTS owner_start_time_us bigint NOT NULL DEFAULT 0,
       ADD IF NOT EXISTS timeline bigint NOT NULL DEFAULT 0,
       ADD IF NOT EXISTS cluster_id bigint NOT NULL DEFAULT 0,
-      ADD fork_chunk_number bigint NOT NULL DEFAULT 0;
+      ADD generation_id bigint NOT NULL DEFAULT 0;
     CREATE UNLOGGED TABLE IF NOT EXISTS {0}.copy_outbox (PRIMARY KEY (chunk_number))
       INHERITS ({0}.outbox);
     CREATE UNLOGGED TABLE IF NOT EXISTS {0}.copied_ids (ids bigint[] NOT NULL);
@@ -108,7 +108,7 @@ void AcquireSchemaCreationLock(Connection& connection, const std::string& schema
 // The connection must hold SyncLock::kLinks.
 void UpgradeSchema(Connection& connection, const std::string& schema) {
   const SqlRows columns = connection.Execute(
-      "SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = 'fork_chunk_number'",
+      "SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = 'generation_id'",
       {schema + ".state"});
   if (columns.GetRowCount() == 0) connection.Execute(fmt::format(kSchemaAdditions, schema));
 }
@@ -116,10 +116,10 @@ void UpgradeSchema(Connection& connection, const std::string& schema) {
 }  // namespace
 
 std::string SyncOffset::ToString() const {
-  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
+  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
                      FormatLsn(lsn), server.system_id, server.timeline, server.start_time_us,
                      cluster_id, update_count, link_ids.min, link_ids.max, write_number,
-                     address_hash, generation_id);
+                     address_hash, generation_id, incarnation_id);
 }
 
 std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
@@ -136,6 +136,7 @@ std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
       offset.write_number;
   if (input && !input.eof()) input >> offset.address_hash;
   if (input && !input.eof()) input >> offset.generation_id;
+  if (input && !input.eof()) input >> offset.incarnation_id;
   if (!input) return std::nullopt;
   return offset;
 }
@@ -145,6 +146,15 @@ std::string ReadDatabaseId(Connection& connection) {
       "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database "
       "WHERE datname = current_database()");
   return std::string(rows.GetText(0, 0));
+}
+
+uint64_t ReadIncarnationId(Connection& connection, const std::string& schema) {
+  const ServerIdentity& server = connection.server();
+  const SqlRows rows = connection.Execute(
+      "SELECT hashtextextended($1 || pg_relation_filepath($2), 0)",
+      {fmt::format("{} {} {} ", server.system_id, server.timeline, server.start_time_us),
+       schema + ".state"});
+  return rows.GetInteger(0, 0);
 }
 
 // The owner of a table can attach code to it, which would run with this role's privileges.
@@ -178,10 +188,10 @@ std::optional<SyncState> FindState(Connection& connection, const std::string& sc
         base_offset,
         base_chunk_number, last_chunk_number, end_lsn, database_id, format_version,
         coalesce(addition.owner_start_time_us, 0), coalesce(addition.timeline, 0),
-        coalesce(addition.cluster_id, 0), coalesce(addition.fork_chunk_number, 0)
+        coalesce(addition.cluster_id, 0), coalesce(addition.generation_id, 0)
       FROM {}.state, json_to_record(to_json(state))
         AS addition(owner_start_time_us bigint, timeline bigint, cluster_id bigint,
-                    fork_chunk_number bigint)
+                    generation_id bigint)
       WHERE format_version BETWEEN 1 AND {})",
                                                       schema, SyncState().format_version));
   if (rows.GetRowCount() != 1) {
@@ -199,11 +209,11 @@ std::optional<SyncState> FindState(Connection& connection, const std::string& sc
                    .copy_number = rows.GetInteger(0, 4),
                    .timeline = rows.GetInteger(0, 12),
                    .cluster_id = rows.GetInteger(0, 13),
+                   .generation_id = rows.GetInteger(0, 14),
                    .base_offset = get_text(5),
                    .base_chunk_number = rows.GetInteger(0, 6),
                    .last_chunk_number = rows.GetInteger(0, 7),
-                   .end_lsn = ParseLsn(get_text(8)),
-                   .fork_chunk_number = rows.GetInteger(0, 14)};
+                   .end_lsn = ParseLsn(get_text(8))};
 }
 
 SyncState ReadState(Connection& connection, const std::string& schema) {

@@ -38,11 +38,12 @@ struct SyncOffset {
   // An offset of release 0.2.0 lacks the following fields, which then have these defaults.
   ServerIdentity server;  // `lsn` belongs to it.
   uint64_t cluster_id = 0;
-  uint64_t update_count = 0;   // At most the number that the source has stored in that cluster.
-  IdRange link_ids = kAllIds;  // Contains every link that the source has put.
-  uint64_t write_number = 0;   // Makes the offset of a running connector change each second.
-  uint64_t address_hash = 0;   // Connection::HashConfiguredAddresses, or 0 if it is unknown.
-  uint64_t generation_id = 0;  // Of that cluster.
+  uint64_t update_count = 0;    // At most the number that the source has stored in that cluster.
+  IdRange link_ids = kAllIds;   // Contains every link that the source has put.
+  uint64_t write_number = 0;    // Makes the offset of a running connector change each second.
+  uint64_t address_hash = 0;    // Connection::HashConfiguredAddresses, or 0 if it is unknown.
+  uint64_t generation_id = 0;   // Of that cluster.
+  uint64_t incarnation_id = 0;  // ReadIncarnationId.
 
   std::string ToString() const;
   // Returns nullopt for the offset of another kind of source.
@@ -63,18 +64,16 @@ struct SyncState {
   std::string configuration;  // The table and the columns of the last copy.
   // ReadSchemaFingerprint at the last copy. Empty while a copy is due.
   std::string fingerprint;
-  uint64_t copy_number = 0;  // Of the last committed copy, or 0.
-  uint64_t timeline = 0;     // Of the last copy. 0 in a state that only release 0.2.0 has used.
-  uint64_t cluster_id = 0;   // Of the last copy or resumption. 0 as for `timeline`.
+  uint64_t copy_number = 0;    // Of the last committed copy, or 0.
+  uint64_t timeline = 0;       // Of the last copy. 0 in a state that only release 0.2.0 has used.
+  uint64_t cluster_id = 0;     // Of the last copy or resumption. 0 as for `timeline`.
+  uint64_t generation_id = 0;  // Of that cluster.
   // The last transaction of the outbox has the chunks after `base_chunk_number`, up to
   // `last_chunk_number`. It applies to a service at `base_offset`, and ends at `end_lsn`.
   std::string base_offset;
   uint64_t base_chunk_number = 0;
   uint64_t last_chunk_number = 0;
   Lsn end_lsn;
-  // The last chunk before the last copy that has followed a failover or a restore of the database.
-  // An offset up to it may be of transactions that the database has lost. 0 without such a copy.
-  uint64_t fork_chunk_number = 0;
 
   // See GetMappedLinkIdRange.
   bool HasOwnLinkIdRange() const { return format_version >= 2; }
@@ -85,6 +84,9 @@ enum class SyncLock : uint8_t { kLinks, kTreeTable, kCopyReader, kSlotCreation }
 
 // Distinguishes a database from its dumps and from all other databases, but not from its standbys.
 std::string ReadDatabaseId(Connection& connection);
+// Changes with each event by which the schema can lose committed transactions: a promotion, the
+// restore of a dump, or a restart, which may be from an earlier image of the server's files.
+uint64_t ReadIncarnationId(Connection& connection, const std::string& schema);
 // Throws InputError if another role owns the schema or one of its tables or functions.
 void ValidateSchemaOwner(Connection& connection, const std::string& schema);
 std::optional<SyncState> FindState(Connection& connection, const std::string& schema);

@@ -159,35 +159,42 @@ void TableFollower::Run() {
   }
 }
 
-// The offset shows lost transactions only while the links match it, and until a copy reuses its
-// chunk number. A recovery may keep links that are newer than the offsets, and a restore brings
+// A recovery may keep links that are newer than the offsets, or lose the offsets. A restore brings
 // back an earlier offset, or the links and offsets of such a recovery.
+bool TableFollower::IsOffsetUnreliable(const std::optional<SyncOffset>& offset) {
+  if (offset && offset->cluster_id != 0) {
+    return !writer_->IsInGeneration(offset->cluster_id, offset->generation_id);
+  }
+  if (state_.copy_number == 0) return false;
+  if (writer_->IsInGeneration(state_.cluster_id, state_.generation_id)) {
+    // The source has been deleted, unless the first request of a copy is pending.
+    return !offset && (!state_.base_offset.empty() || !IsOnFollowedTimeline());
+  }
+  if (offset && state_.cluster_id != 0) return true;
+  return ServiceClient(options_.client).IsRestoredOrRecovered();
+}
+
+// The offset's chunk number shows lost transactions only if the links match the offset, and if no
+// other cluster has reused that number. Otherwise each new incarnation may have lost some.
 void TableFollower::CompareHistories() {
   const std::optional<SyncOffset> stored_offset = SyncOffset::Parse(writer_->offset());
   const SyncOffset offset = stored_offset.value_or(SyncOffset{.link_ids = {}});
-  const uint64_t cluster_id = offset.cluster_id != 0 ? offset.cluster_id : state_.cluster_id;
-  const bool is_offset_unreliable = cluster_id == 0 || cluster_id == writer_->GetClusterId()
-                                        ? offset.generation_id != writer_->GetGenerationId() &&
-                                              (stored_offset || state_.copy_number > 0)
-                                        : stored_offset.has_value();
-
-  const bool has_lost_transactions = HasLostTransactions(state_, writer_->offset());
-  const bool has_forked_since_copy =
-      has_lost_transactions ||
-      (state_.copy_number > 0 &&
-       (state_.database_id != ReadDatabaseId(connection_) || !IsOnFollowedTimeline()));
-  if (has_forked_since_copy) {
-    state_.fork_chunk_number = std::max(state_.last_chunk_number, offset.chunk_number);
+  const bool is_offset_unreliable = IsOffsetUnreliable(stored_offset);
+  bool may_have_lost_links = HasLostTransactions(state_, writer_->offset());
+  if (stored_offset && offset.cluster_id == 0 && state_.cluster_id == 0) {
+    // The offset of release 0.2.0 may be newer than the restore or recovery.
+    may_have_lost_links |=
+        is_offset_unreliable && (options_.forces_copy || !IsOnFollowedTimeline());
+  } else if (is_offset_unreliable ||
+             (stored_offset && state_.cluster_id != 0 &&
+              !writer_->IsInGeneration(state_.cluster_id, state_.generation_id))) {
+    may_have_lost_links |= offset.incarnation_id != writer_->GetIncarnationId();
   }
-  const bool has_forked_since_offset =
-      (state_.fork_chunk_number > 0 && offset.chunk_number <= state_.fork_chunk_number) ||
-      (offset.server.timeline != 0 && offset.server.timeline != connection_.server().timeline);
 
-  if (is_offset_unreliable && has_forked_since_offset) {
-    lost_link_ids_ = link_mapping_ ? link_mapping_->id_range() : kAllIds;
-    lost_link_ids_->AddRange(offset.link_ids);
-  } else if (has_lost_transactions) {
+  if (may_have_lost_links) {
     lost_link_ids_ = offset.link_ids;
+    if (is_offset_unreliable)
+      lost_link_ids_->AddRange(link_mapping_ ? link_mapping_->id_range() : kAllIds);
   } else if (is_offset_unreliable || offset.link_ids == kAllIds) {
     writer_->SetLinkIdRange(ReadRegisteredIdRange(connection_, schema_));
   }
@@ -197,8 +204,8 @@ std::optional<std::string> TableFollower::TryResume() {
   if (HasLostTransactions(state_, writer_->offset()))
     return "the database has lost transactions that the service has stored";
   if (lost_link_ids_)
-    return "both the cluster and the database have been restored, recovered or failed over since "
-           "the offset was stored";
+    return "the cluster has been restored, recovered or replaced, and the database may have lost "
+           "transactions that it has stored";
   if (options_.forces_copy) return "--recopy is set";
   if (progress_.copy_reason) return progress_.copy_reason;
   if (state_.fingerprint.empty()) return "the last copy was interrupted";
@@ -206,9 +213,6 @@ std::optional<std::string> TableFollower::TryResume() {
     return fmt::format("the database has failed over to timeline {}",
                        connection_.server().timeline);
   }
-  connection_.Execute(fmt::format("UPDATE {}.state SET timeline = {}, cluster_id = {}", schema_,
-                                  connection_.server().timeline,
-                                  static_cast<int64_t>(writer_->GetClusterId())));
   // The end of a session also ends its commit's wait for the standbys.
   outbox_->AwaitSynchronousStandbys();
   if (!outbox_->Resume()) {
@@ -220,7 +224,15 @@ std::optional<std::string> TableFollower::TryResume() {
     return "the table's columns, its partitions or its publication have changed";
   }
   CheckDescription();
-  return FindSlotProblem(SyncOffset::Parse(writer_->offset())->lsn);
+  if (auto problem = FindSlotProblem(SyncOffset::Parse(writer_->offset())->lsn)) return problem;
+  connection_.Execute(fmt::format("UPDATE {}.state SET {}", schema_, FormatHistoryAssignments()));
+  return std::nullopt;
+}
+
+std::string TableFollower::FormatHistoryAssignments() const {
+  return fmt::format("timeline = {}, cluster_id = {}, generation_id = {}",
+                     connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId()),
+                     static_cast<int64_t>(writer_->GetGenerationId()));
 }
 
 // A slot with the connector's name may be older than the failover, or may have been created since.
@@ -345,9 +357,8 @@ void TableFollower::CopyTable() {
   connection_.Execute(
       fmt::format(
           "UPDATE {}.state SET database_id = $1, configuration = $2, fingerprint = $3 || ' 2', "
-          "copy_number = copy_number + 1, timeline = {}, cluster_id = {}, fork_chunk_number = {}",
-          schema_, connection_.server().timeline, static_cast<int64_t>(writer_->GetClusterId()),
-          state_.fork_chunk_number),
+          "copy_number = copy_number + 1, {}",
+          schema_, FormatHistoryAssignments()),
       {ReadDatabaseId(connection_), FormatConfiguration(table_), state_.fingerprint});
   outbox_->Commit(lsn);
   options_.forces_copy = false;

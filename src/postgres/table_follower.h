@@ -32,10 +32,14 @@ class TableFollower {
   [[noreturn]] void Run();
 
  private:
-  // Sets `lost_link_ids_`, and the `fork_chunk_number` that the next copy stores.
+  // Whether the cluster may have links of the source that its offset does not account for.
+  bool IsOffsetUnreliable(const std::optional<SyncOffset>& offset);
+  // Sets `lost_link_ids_`.
   void CompareHistories();
   // Completes the last transaction. Returns why the stream cannot continue after it, if it cannot.
   std::optional<std::string> TryResume();
+  // For the SET clause of an UPDATE of the state.
+  std::string FormatHistoryAssignments() const;
   std::optional<std::string> FindSlotProblem(Lsn lsn);
   bool IsOnFollowedTimeline();
   void CountSlotInvalidation();

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import pytest
 from cluster_processes import TIMEOUT_S, wait_until
-from known_issues import check_promise, mark_known_issue
 from postgres_processes import PostgresServer
 from replicated_table import ReplicatedTable
 from synced_table import INTEGER_TABLE, format_insert
@@ -356,50 +355,43 @@ def test_lost_link_that_is_newer_than_the_recovered_offset_is_found(replicated, 
     check_link_is_listed_and_deleted(sync, 60)
 
 
-def check_link_is_listed_or_deleted(sync, link_id):
-    connector = sync.start_connector("--recopy")
-    wait_until(
-        lambda: connector.process.poll() is not None or "following" in connector.read_log(),
-        "the connector follows the table or exits",
-    )
-    if connector.process.poll() is not None:
-        assert "spantree_postgres.unknown_links" in connector.wait_for_error()
-        assert {"id": str(link_id)} in sync.execute_sql(
-            "SELECT id FROM spantree_postgres.unknown_links"
-        )
-        return
-    sync.wait_for_slot()
-    check_promise(str(link_id) not in sync.export_links(), f"the cluster keeps link {link_id}")
-
-
-@mark_known_issue("the image has the same timeline, and is newer than the offset", is_strict=False)
 @pytest.mark.parametrize("sync", [(1, "--checkpoint-interval", "0.5")], indirect=True)
-def test_lost_link_is_found_after_a_reset_to_an_image_and_a_recovery(sync, tmp_path):
+@pytest.mark.parametrize("reset", ["image", "dump"])
+def test_lost_link_is_found_after_a_reset_of_the_database_and_a_recovery(sync, tmp_path, reset):
+    """The database keeps its timeline and its id, and has not lost the recovered offset."""
     log_directory = Path(sync.cluster.nodes[0]["data_dir"], "log")
     sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
-    connector = sync.start_connector()
-    sync.verify_state()
+    connector = sync.start_connector(tree_table="")
+    connector.wait_for_log("following")
     stop_node_after_checkpoint(sync)
     shutil.copytree(log_directory, tmp_path / "outdated_log")
     sync.cluster.restart_node(0)
-    sync.server.stop()
-    shutil.copytree(sync.server.directory, tmp_path / "image")
-    sync.server.start()
+    if reset == "image":
+        sync.server.stop()
+        shutil.copytree(sync.server.directory, tmp_path / "image")
+        sync.server.start()
+    dump = sync.server.dump_database()
     sync.execute_sql(format_insert(60, 60))
-    sync.verify_state()
+    sync.wait_for_slot()
     connector.kill()
     stop_node_after_checkpoint(sync)
 
-    sync.server.stop()
-    for directory, name in ((sync.server.directory, "image"), (log_directory, "outdated_log")):
-        shutil.rmtree(directory)
-        shutil.move(tmp_path / name, directory)
-    sync.server.start()
+    if reset == "image":
+        sync.server.stop()
+        shutil.rmtree(sync.server.directory)
+        shutil.move(tmp_path / "image", sync.server.directory)
+        sync.server.start()
+    else:
+        sync.execute_sql(
+            f"""DROP PUBLICATION spantree_postgres; DROP SCHEMA spantree_postgres CASCADE;
+            DROP TABLE links; {dump}"""
+        )
+    shutil.rmtree(log_directory)
+    shutil.move(tmp_path / "outdated_log", log_directory)
     sync.cluster.recover_nodes([0])
-    check_link_is_listed_or_deleted(sync, 60)
+    check_link_is_listed_and_deleted(sync, 60)
 
 
-@mark_known_issue("a restored cluster without an offset of the source looks like a new one")
 @pytest.mark.parametrize("sync", [(1, "--checkpoint-interval", "0.5")], indirect=True)
 def test_lost_link_is_found_after_a_restore_without_an_offset(replicated, tmp_path):
     sync = replicated.sync
@@ -410,7 +402,64 @@ def test_lost_link_is_found_after_a_restore_without_an_offset(replicated, tmp_pa
     sync.cluster.recover_nodes([0])
     sync.cluster.run_json_command("backup", tmp_path / "backup")
     restore_cluster(sync, tmp_path / "backup")
-    check_link_is_listed_or_deleted(sync, 60)
+    check_link_is_listed_and_deleted(sync, 60)
+
+
+def test_lost_link_is_found_after_the_source_is_deleted(replicated):
+    sync = replicated.sync
+    start_following(replicated)
+    lose_transactions(replicated, format_insert(60, 60), kills_connector=True)
+    sync.cluster.run_json_command("sources", "delete", "postgres")
+    check_link_is_listed_and_deleted(sync, 60)
+
+
+def test_lost_link_is_deleted_after_a_return_from_a_spare_cluster(replicated, start_cluster):
+    """The copy into the spare cluster reuses the chunk number of the lost transaction."""
+    sync, spare_endpoint = replicated.sync, start_cluster(1).endpoints[0]
+    start_following(replicated)
+    lose_transactions(replicated, format_insert(60, 60), kills_connector=True)
+    connector = sync.start_connector("--recopy", endpoints=spare_endpoint)
+    connector.wait_for_log("following")
+    connector.kill()
+    query = "SELECT slot_name FROM pg_replication_slots WHERE active"
+    wait_until(lambda: not sync.execute_sql(query), "the slot is released")
+    sync.start_connector().wait_for_log("following")
+    assert sync.export_links() == sync.read_table_links(sync.rows_query)
+
+
+def test_link_of_another_writer_needs_a_decision_only_after_a_restore_and_a_restart(sync, tmp_path):
+    other_link = {"link_id": "70", "site_a": "1", "site_b": "2", "cost": "7"}
+
+    def follow_table(*arguments):
+        connector = sync.start_connector(*arguments)
+        connector.wait_for_log("following")
+        sync.wait_for_slot()
+        connector.kill()
+        assert sync.export_links() == {"70": other_link, **sync.read_table_links(sync.rows_query)}
+
+    def restart_server():
+        sync.server.stop()
+        sync.server.start()
+
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+    (tmp_path / "other.csv").write_text("link_id,site_a,site_b,cost\n70,1,2,7\n")
+    for arguments in ([], ["--recopy"]):
+        sync.cluster.stop()
+        shutil.rmtree(sync.cluster.directory)
+        sync.cluster.start()
+        sync.cluster.run_json_command("import", tmp_path / "other.csv")
+        restart_server()
+        follow_table(*arguments)
+    sync.cluster.run_json_command("backup", tmp_path / "backup")
+    restore_cluster(sync, tmp_path / "backup")
+    follow_table()
+    restart_server()
+    follow_table("--recopy")
+
+    restore_cluster(sync, tmp_path / "backup")
+    assert "spantree_postgres.unknown_links" in sync.start_connector().wait_for_error()
+    sync.execute_sql("UPDATE spantree_postgres.unknown_links SET is_lost = false")
+    follow_table("--recopy")
 
 
 def test_connector_continues_if_a_failover_loses_its_start(replicated):
