@@ -65,7 +65,12 @@ void AppendEncodedUpdate(const Update& update, std::string& output) {
 }
 
 std::string EncodeUpdates(std::span<const Update> updates) {
-  std::string output(updates.size() * (1 + sizeof(Fields)), '\0');
+  // Histories retain the result and count only its size, so it has no spare capacity beyond the
+  // bytes that WriteUpdate needs.
+  size_t byte_count = sizeof(Fields);
+  for (const Update& update : updates)
+    byte_count += 1 + kFieldBytes[static_cast<size_t>(update.operation)];
+  std::string output(byte_count, '\0');
   size_t size = 0;
   for (const Update& update : updates) size += WriteUpdate(update, &output[size]);
   output.resize(size);

@@ -25,6 +25,11 @@ TEST(UpdateTest, ConcatenatedEncodingsDecodeInOrder) {
   EXPECT_EQ(DecodeUpdates(encoded), updates);
 }
 
+TEST(UpdateTest, EncodingOfDeletesHasLittleSpareCapacity) {
+  const std::string encoded = EncodeUpdates(std::vector(1000, Update::MakeDelete(LinkId(1))));
+  EXPECT_LT(encoded.capacity(), encoded.size() + 64);
+}
+
 TEST(UpdateTest, DecodingRejectsTruncatedInputAndUnknownOperation) {
   std::string encoded = EncodeUpdates(std::array{Update::MakePut(kLink)});
   for (size_t size = 1; size < encoded.size(); ++size) {
