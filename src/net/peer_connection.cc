@@ -1,5 +1,6 @@
 #include "net/peer_connection.h"
 
+#include "graph/malloc_arenas.h"
 #include "io/logging.h"
 #include "net/reactor.h"
 
@@ -56,7 +57,9 @@ std::string_view PeerConnection::GetBufferedBytes() const {
 
 boost::asio::mutable_buffer PeerConnection::PrepareBuffer() {
   const size_t frame_bytes = GetFrameBytes(GetBufferedBytes());
-  if (frame_bytes <= kMaxRetainedBytes && buffer_.capacity() > 2 * kMaxRetainedBytes) {
+  // A node has several connections per peer, whose buffers would add up on a nearly full node.
+  const size_t max_retained_bytes = RetainsFreePages() ? kMaxRetainedBytes : kMinReadBytes;
+  if (frame_bytes <= max_retained_bytes && buffer_.capacity() > 2 * max_retained_bytes) {
     buffer_.shrink_to_fit();
   }
   buffer_.reserve(frame_bytes + kMinReadBytes);
