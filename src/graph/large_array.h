@@ -28,8 +28,6 @@ void* AllocateHugePages(size_t byte_count);
 void FreeHugePages(void* bytes, size_t byte_count);
 // The bytes in use in large blocks, which malloc does not count.
 size_t GetMappedArrayBytes();
-// The bytes in use in the smaller blocks of AllocateBytes, which come from malloc.
-size_t GetHeapArrayBytes();
 // The bytes of freed blocks that stay resident for reuse.
 size_t GetRetainedArrayBytes();
 // Returns malloc's free pages to the kernel, and those of freed blocks unless the large blocks need

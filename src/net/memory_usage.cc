@@ -29,7 +29,7 @@ uint64_t GetMemoryLimitBytes() {
 
 uint64_t MeasureRequiredBytes(uint64_t peak_array_bytes, uint64_t max_bytes) {
   const auto measure_bytes = [&] {
-    const uint64_t array_bytes = GetMappedArrayBytes() + GetHeapArrayBytes() + GetRetainedArrayBytes();
+    const uint64_t array_bytes = GetMappedArrayBytes() + GetRetainedArrayBytes();
     return GetResidentBytes() + peak_array_bytes - std::min(peak_array_bytes, array_bytes);
   };
   if (const uint64_t byte_count = measure_bytes(); byte_count <= max_bytes) return byte_count;

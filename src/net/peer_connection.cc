@@ -1,6 +1,5 @@
 #include "net/peer_connection.h"
 
-#include "graph/malloc_arenas.h"
 #include "io/logging.h"
 #include "net/reactor.h"
 
@@ -57,9 +56,7 @@ std::string_view PeerConnection::GetBufferedBytes() const {
 
 boost::asio::mutable_buffer PeerConnection::PrepareBuffer() {
   const size_t frame_bytes = GetFrameBytes(GetBufferedBytes());
-  // A node has several connections per peer, whose buffers would add up on a nearly full node.
-  const size_t max_retained_bytes = RetainsFreePages() ? kMaxRetainedBytes : kMinReadBytes;
-  if (frame_bytes <= max_retained_bytes && buffer_.capacity() > 2 * max_retained_bytes) {
+  if (frame_bytes <= kMaxRetainedBytes && buffer_.capacity() > 2 * kMaxRetainedBytes) {
     buffer_.shrink_to_fit();
   }
   buffer_.reserve(frame_bytes + kMinReadBytes);

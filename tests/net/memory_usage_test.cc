@@ -35,19 +35,6 @@ TEST(MemoryUsageTest, FreePagesAreReleasedOnlyAboveTheMaximum) {
   EXPECT_EQ(GetRetainedArrayBytes(), 0);
 }
 
-// The arrays of a slot fall below kHugePageBytes when many of its links are deleted.
-TEST(MemoryUsageTest, SmallArraysCountTowardThePlannedPeak) {
-  ReleaseFreeMemory(0);
-  const uint64_t initial_bytes = MeasureRequiredBytes(kArrayBytes, UINT64_MAX);
-  std::vector<LargeArray<uint8_t>> arrays;
-  while (arrays.size() < kArrayBytes / (kHugePageBytes / 2))
-    std::ranges::fill(arrays.emplace_back(kHugePageBytes / 2), 1);
-  const uint64_t resident_bytes = GetResidentBytes();
-  EXPECT_LE(MeasureRequiredBytes(kArrayBytes, UINT64_MAX), resident_bytes + kToleranceBytes);
-  arrays.clear();
-  EXPECT_GE(MeasureRequiredBytes(kArrayBytes, UINT64_MAX) + kToleranceBytes, initial_bytes);
-}
-
 TEST(MemoryUsageTest, FreePagesAreRetainedOnlyWhileMemoryIsPlentiful) {
   const auto measure_retained_bytes = [](uint64_t limit_bytes) {
     CreateMemoryAccount(limit_bytes)->MeasureRequiredBytes(0);
