@@ -33,12 +33,30 @@ with 500,000 UUID links and 50,000 sites each, in alternating runs on an overloa
 
 Concurrent copies record their site keys one batch at a time. The first version of the lock let [a frozen connector block the others](bug-frozen-connector-blocks-successor.md).
 
-**Still open** between databases or roles, as the expected failures of that test show, and for ids that have already collided, or that a running 0.2.0 assigns. Such sources share only the cluster. The first option below was built for link keys, and then reverted.
+## Other databases, servers and roles
+
+**Fix.** A connector also looks its new keys up in other databases. It finds those of its own server by the sources' slots and offsets, and `--peer-database` names any others.
+It reads another role's tables only by logging in as that role, since planning a query can already run the owner's code.
+No lock spans two databases. So the lookup is repeated after the insertion: at least one of two concurrent sources sees the other, and exits before it uses the id.
+The same comparison finds ids that have already collided. The error names two `DELETE` statements, after which a copy hashes the key again.
+A source is invisible until it has a slot, so a first copy compares its site keys once more after creating that.
+
+**Cost.** Two lookups for each new key and source in another database, and a connection to that database while there are new keys.
+A database in `--peer-database` that is down delays the next new key, and everything after it.
+The table has the seconds for the same three copies as above, now from three databases of one server.
+
+COST_TABLE
+
+**Still open** for a source that the connector cannot reach: one on another server or of another role without `--peer-database`, as the expected failure of that test shows.
+It is also open for ids that a running 0.2.0 assigns, until the next copy. Such sources share only the cluster. Its content is the same whether two sources have
+one site key or two colliding ones, so no connector can tell these cases apart. The first option below was built for link keys, and then reverted.
 
 | Option | Why it fails |
 |---|---|
 | Ask the cluster whether a new key's id is in use | It stores neither a key nor a writer. For a site, use by an equal key is the normal case. For a link, it may be the source's own, after lost transactions or a new setup, and a second id would duplicate it. A link with a NULL cost is not there at all. |
 | Register the keys in the cluster | It needs a replicated table of every key, whereas the catalog of site names holds 250,000. That is a new feature and a new log format. |
+| Refuse a source that cannot reach the others | It would stop every setup of two servers that 0.2.0's manual describes, also where neither may have the other's password. The risk is 4 in 10 million with a million sites each. |
+| Put each database's address into the offset | Any writer of the cluster could then make a connector send its password to another host. |
 | Give each database its own range of site ids | Equal keys of two sources would be two sites, which is a wrong tree every time. |
 | Give new sources link ranges below 3 × 2^61 | It would work between a new source and one of 0.2.0, but not for sites or two sources of 0.2.0. It breaks the documented range, on which other writers may rely. |
 

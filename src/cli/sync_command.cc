@@ -73,6 +73,11 @@ void AddSyncCommand(CLI::App& app) {
       ->add_option("--source", options->source,
                    "Names the source offset, and the slot, publication and schema spantree_SOURCE")
       ->capture_default_str();
+  command
+      ->add_option("--peer-database", options->peer_databases,
+                   "The --database of a source on another server or of another role, whose text "
+                   "and UUID keys must not get the ids of this source's; may be repeated")
+      ->allow_extra_args(false);
   command->add_flag("--recopy", options->forces_copy,
                     "Copy the table again, instead of resuming at the stored offset");
   command

@@ -45,27 +45,6 @@ std::string FormatMessage(const char* text) {
   return "PostgreSQL: " + boost::algorithm::trim_fill_copy(std::string(text), " ");
 }
 
-// libpq's messages quote a malformed string. It also reads the rest of a password that has an
-// unescaped @ or / as the host, the port or the database, which later messages quote.
-void ValidateConnectionString(const std::string& text) {
-  const ConnectionOptions options(SPANTREE_LIBPQ(PQconninfoParse)(text.c_str(), nullptr),
-                                  SPANTREE_LIBPQ(PQconninfoFree));
-  bool is_valid = options != nullptr;
-  const bool is_uri = text.starts_with("postgres");
-  for (auto* option = options.get(); is_valid && is_uri && option->keyword != nullptr; ++option) {
-    const std::string_view name = option->keyword;
-    if (option->val == nullptr || (name != "host" && name != "port" && name != "dbname")) continue;
-    const std::string_view value = option->val;
-    const size_t index = value.find('@');
-    is_valid = index == value.npos || text.find(value.substr(index)) == text.npos;
-  }
-  if (is_valid) return;
-  throw InputError(
-      "--database is not a connection string such as \"host=HOST dbname=NAME\" or "
-      "\"postgresql://USER@HOST/NAME\", with special characters percent-encoded; its value is "
-      "omitted because it may contain a password");
-}
-
 // Connection, read-only transaction, rollback, resources, object in use, operator intervention and
 // system errors.
 bool IsTransientState(std::string_view sql_state) {
@@ -92,6 +71,28 @@ uint64_t ParseInteger(std::string_view text) {
 }
 
 }  // namespace
+
+// libpq's messages quote a malformed string. It also reads the rest of a password that has an
+// unescaped @ or / as the host, the port or the database, which later messages quote.
+void ValidateConnectionString(std::string_view flag, const std::string& text) {
+  const ConnectionOptions options(SPANTREE_LIBPQ(PQconninfoParse)(text.c_str(), nullptr),
+                                  SPANTREE_LIBPQ(PQconninfoFree));
+  bool is_valid = options != nullptr;
+  const bool is_uri = text.starts_with("postgres");
+  for (auto* option = options.get(); is_valid && is_uri && option->keyword != nullptr; ++option) {
+    const std::string_view name = option->keyword;
+    if (option->val == nullptr || (name != "host" && name != "port" && name != "dbname")) continue;
+    const std::string_view value = option->val;
+    const size_t index = value.find('@');
+    is_valid = index == value.npos || text.find(value.substr(index)) == text.npos;
+  }
+  if (is_valid) return;
+  throw InputError(fmt::format(
+      "{} is not a connection string such as \"host=HOST dbname=NAME\" or "
+      "\"postgresql://USER@HOST/NAME\", with special characters percent-encoded; its value is "
+      "omitted because it may contain a password",
+      flag));
+}
 
 std::string QuoteIdentifier(std::string_view name) {
   return '"' + boost::algorithm::replace_all_copy(std::string(name), "\"", "\"\"") + '"';
@@ -148,7 +149,7 @@ uint64_t SqlRows::GetInteger(int row, int column) const {
 
 Connection::Connection(const std::string& connection_string, const Address& address, Mode mode)
     : connection_string_(connection_string), connection_(nullptr, SPANTREE_LIBPQ(PQfinish)) {
-  ValidateConnectionString(connection_string);
+  ValidateConnectionString("--database", connection_string);
   std::vector<const char*> names;
   std::vector<const char*> values;
   // The connection string overrides the parameters before it.
@@ -159,6 +160,7 @@ Connection::Connection(const std::string& connection_string, const Address& addr
            {"keepalives_interval", "5"},
            {"tcp_user_timeout", "30000"},
            {"dbname", connection_string.c_str()},
+           {"dbname", address.database.c_str()},  // Only the first one is expanded.
            {"host", address.host.c_str()},
            {"hostaddr", address.numeric_host.c_str()},
            {"port", address.port.c_str()},
@@ -186,7 +188,7 @@ Connection::Connection(const std::string& connection_string, const Address& addr
   }
   address_ = {SPANTREE_LIBPQ(PQhost)(connection_.get()),
               SPANTREE_LIBPQ(PQhostaddr)(connection_.get()),
-              SPANTREE_LIBPQ(PQport)(connection_.get())};
+              SPANTREE_LIBPQ(PQport)(connection_.get()), address.database};
   SPANTREE_LIBPQ(PQsetnonblocking)(connection_.get(), 1);
   SPANTREE_LIBPQ(PQsetNoticeReceiver)(connection_.get(), ReceiveNotice,
                                       is_commit_unconfirmed_.get());
@@ -194,8 +196,16 @@ Connection::Connection(const std::string& connection_string, const Address& addr
   ReadServerIdentity();
 }
 
-Connection Connection::OpenSibling(Mode mode) const {
-  Connection sibling(connection_string_, address_, mode);
+Connection Connection::OpenSibling(Mode mode) const { return OpenOnSameServer(address_, mode); }
+
+Connection Connection::OpenDatabase(const std::string& name) const {
+  Address address = address_;
+  address.database = name;
+  return OpenOnSameServer(address, Mode::kSql);
+}
+
+Connection Connection::OpenOnSameServer(const Address& address, Mode mode) const {
+  Connection sibling(connection_string_, address, mode);
   if (sibling.server_ != server_) throw TransientError("PostgreSQL has restarted or failed over");
   return sibling;
 }

@@ -54,6 +54,9 @@ inline constexpr const char* kDisableHashJoins =
 inline constexpr std::string_view kHasSynchronousStandbys =
     "current_setting('synchronous_standby_names') <> ''";
 
+// Throws InputError, which names `flag` but does not quote `text`.
+void ValidateConnectionString(std::string_view flag, const std::string& text);
+
 std::string QuoteIdentifier(std::string_view name);
 std::string QuoteLiteral(std::string_view text);
 
@@ -99,6 +102,8 @@ class Connection {
 
   // Connects to the same run of the same server. Any thread may call it.
   Connection OpenSibling(Mode mode = Mode::kSql) const;
+  // The same, but to another database.
+  Connection OpenDatabase(const std::string& name) const;
 
   const ServerIdentity& server() const { return server_; }
   // Of the hosts and ports that the connection string, a service file or the environment list.
@@ -135,10 +140,12 @@ class Connection {
     std::string host;
     std::string numeric_host;
     std::string port;
+    std::string database;
   };
 
   Connection(const std::string& connection_string, const Address& address, Mode mode);
 
+  Connection OpenOnSameServer(const Address& address, Mode mode) const;
   void ReadServerIdentity();
   // `send_status` is the result of a PQsend function. Returns the last statement's rows.
   SqlRows AwaitResult(int send_status);

@@ -37,6 +37,8 @@ void WaitBeforeRetry(const TransientError& error) {
 }  // namespace
 
 void RunConnector(SyncOptions options) {
+  for (const std::string& connection_string : options.peer_databases)
+    ValidateConnectionString("--peer-database", connection_string);
   const auto start_deadline = std::chrono::steady_clock::now() + options.client.retry_timeout;
   ConnectorProgress progress;
   for (bool needs_mirror = !options.tree_table.empty();;) {

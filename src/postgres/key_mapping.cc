@@ -29,6 +29,19 @@ uint64_t HashIntoRange(std::string_view key, uint64_t seed, const IdRange& range
   return range.min + (hash >> std::countl_zero<uint64_t>(range.max - range.min));
 }
 
+std::string FormatBatchQuery(std::span<const KeyEntry> entries,
+                             const KeyConflicts& omitted_entries) {
+  SqlArray ids;
+  SqlArray keys;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (omitted_entries.contains(index)) continue;
+    ids.AddId(entries[index].first);
+    keys.AddText(entries[index].second);
+  }
+  return fmt::format("SELECT unnest({}::bigint[]) AS id, unnest({}::text[]) AS key",
+                     QuoteLiteral(ids.Finish()), QuoteLiteral(keys.Finish()));
+}
+
 }  // namespace
 
 bool HasLinksOfFormat1(Connection reader, const SyncOptions& options, const SourceTable& table) {
@@ -61,9 +74,11 @@ IdRange GetMappedLinkIdRange(std::string_view name) {
 KeyMapping::KeyMapping(const Connection& sibling, const SyncOptions& options,
                        const SyncState& state, Subject subject)
     : connection_(sibling.OpenSibling()),
+      peer_databases_(connection_, options),
       subject_(subject),
+      schema_(options.GetObjectName()),
       table_name_(subject == Subject::kLinks ? "link_keys" : "site_keys"),
-      table_(options.GetObjectName() + '.' + table_name_),
+      table_(schema_ + '.' + table_name_),
       seed_(subject == Subject::kLinks ? HashSourceName(options.source) : 0),
       id_range_(subject == Subject::kLinks && state.HasOwnLinkIdRange()
                     ? GetMappedLinkIdRange(options.source)
@@ -100,6 +115,7 @@ void KeyMapping::AssignIds(ChangeBatch& batch) {
   std::vector<std::string_view> new_texts;
   new_texts.reserve(new_keys.size());
   for (const RowKey* const key : new_keys) new_texts.push_back(key->text);
+  if (new_texts.empty()) peer_databases_.CloseConnections();
   RecordKeys(std::move(new_texts));
   for (RowKey* const key : keys) {
     const auto entry = rehashed_ids_.find(key->text);
@@ -145,39 +161,63 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
                   [&](std::string_view key) { return rehashed_ids_.contains(std::string(key)); });
   }
   for (uint64_t rehash_count = 0; !keys.empty(); ++rehash_count) {
-    std::vector<std::pair<uint64_t, std::string_view>> entries;
+    std::vector<KeyEntry> entries;
     for (const std::string_view key : std::exchange(keys, {})) {
       entries.emplace_back(HashKey(key, rehash_count), key);
       if (rehash_count > 0) rehashed_ids_[std::string(key)] = entries.back().first;
     }
     std::ranges::sort(entries);  // In the order of the index.
-    SqlArray id_array;
-    SqlArray key_array;
-    for (const auto& [id, key] : entries) {
-      id_array.AddId(id);
-      key_array.AddText(key);
-    }
-    const std::string batch_query =
-        fmt::format("SELECT unnest({}::bigint[]) AS id, unnest({}::text[]) AS key",
-                    QuoteLiteral(id_array.Finish()), QuoteLiteral(key_array.Finish()));
-    std::optional<uint64_t> inserted_count;
-    while (!inserted_count) inserted_count = InsertKeys(batch_query, rehash_count > 0);
-    if (inserted_count == entries.size()) return;
-    const SqlRows collisions =
-        connection_.Execute(fmt::format(R"(
+    keys = RecordEntries(entries, rehash_count > 0);
+  }
+}
+
+std::vector<std::string_view> KeyMapping::RecordEntries(std::span<const KeyEntry> entries,
+                                                        bool is_rehashed) {
+  const KeyLookup lookup = {table_name_, entries, id_range_,
+                            subject_ == Subject::kSites && !is_rehashed};
+  KeyConflicts conflicts;
+  peer_databases_.FindConflicts(lookup, conflicts);
+  const std::string batch_query = FormatBatchQuery(entries, /*omitted_entries=*/{});
+  const std::string insertion_query =
+      conflicts.empty() ? batch_query : FormatBatchQuery(entries, conflicts);
+  std::optional<uint64_t> inserted_count;
+  while (!inserted_count) inserted_count = InsertKeys(insertion_query, is_rehashed);
+  if (inserted_count > 0) peer_databases_.FindConflicts(lookup, conflicts);
+
+  std::vector<std::string_view> unrecorded_keys;
+  if (inserted_count < entries.size()) {
+    // Release 0.2.0 has recorded its keys without a lookup.
+    FindKeyConflicts(connection_, lookup, table_, conflicts);
+    const SqlRows indexes = connection_.Execute(fmt::format(R"(
         SELECT number - 1 FROM ({}, generate_series(1, {}) AS number) AS batch
         WHERE NOT EXISTS (SELECT FROM {} stored WHERE stored.id = batch.id AND stored.key = batch.key))",
-                                        batch_query, entries.size(), table_));
-    for (int row = 0; row < collisions.GetRowCount(); ++row) {
-      keys.push_back(entries.at(collisions.GetInteger(row, 0)).second);
+                                                            batch_query, entries.size(), table_));
+    for (int row = 0; row < indexes.GetRowCount(); ++row) {
+      const size_t index = indexes.GetInteger(row, 0);
+      unrecorded_keys.push_back(entries[index].second);
+      conflicts.erase(index);
     }
   }
+  if (!conflicts.empty()) RejectEntry(entries[conflicts.begin()->first], conflicts.begin()->second);
+  return unrecorded_keys;
+}
+
+// With its row in the registry, each copy would delete the other source's link.
+void KeyMapping::RejectEntry(const KeyEntry& entry, std::string_view conflict) const {
+  const auto& [id, key] = entry;
+  std::string sql = fmt::format("DELETE FROM {} WHERE id = {};", table_, id);
+  if (subject_ == Subject::kLinks)
+    sql += fmt::format(" DELETE FROM {}.links WHERE id = {};", schema_, id);
+  throw InputError(fmt::format(
+      "the key {} has the id {} in {}, but {}. To give it a new id, run \"{}\", then run this "
+      "command and the other source's connector once with --recopy",
+      QuoteValue(key), id, table_, conflict, sql));
 }
 
 // The lock orders the insertions of all sources, except between those with ranges of their own. One
 // message takes and releases it, so a connector that is paused or cut off cannot retain it.
 std::optional<uint64_t> KeyMapping::InsertKeys(std::string_view batch_query, bool is_rehashed) {
-  const std::vector<std::string> other_tables = ListOtherTables();
+  const std::vector<std::string> other_tables = ListKeyTables(connection_, table_name_, table_);
   SqlArray table_array;
   std::string conditions;
   for (const std::string& table : other_tables) {
@@ -201,37 +241,17 @@ std::optional<uint64_t> KeyMapping::InsertKeys(std::string_view batch_query, boo
           INSERT INTO {} SELECT id, key, {} FROM ({}) AS batch
           WHERE (TABLE tables) {} ON CONFLICT DO NOTHING RETURNING id)
         SELECT (SELECT count(*) FROM insertion) FROM tables WHERE are_unchanged)",
-        id_range_ == kMappedIdRange ? "" : "_shared", table_name_, FormatOtherTablesQuery(),
-        QuoteLiteral(table_array.Finish()), table_, is_rehashed, batch_query, conditions));
+        id_range_ == kMappedIdRange ? "" : "_shared", table_name_,
+        FormatKeyTablesQuery(table_name_, table_), QuoteLiteral(table_array.Finish()), table_,
+        is_rehashed, batch_query, conditions));
     if (result.GetRowCount() == 0) return std::nullopt;
     return result.GetInteger(0, 0);
   } catch (const TransientError&) {
     throw;
   } catch (const std::runtime_error&) {
-    if (ListOtherTables() == other_tables) throw;
+    if (ListKeyTables(connection_, table_name_, table_) == other_tables) throw;
     return std::nullopt;
   }
-}
-
-// Another role's table could run code with this role's privileges.
-std::string KeyMapping::FormatOtherTablesQuery() const {
-  return fmt::format(R"(
-      SELECT pg_class.oid::regclass::text
-      FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-      WHERE relname = '{0}' AND nspname ^@ 'spantree_' AND relkind = 'r'
-        AND pg_class.oid <> '{1}'::regclass AND nspowner = relowner
-        AND relowner = (SELECT relowner FROM pg_class WHERE oid = '{1}'::regclass)
-        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'is_rehashed')
-      ORDER BY pg_class.oid)",
-                     table_name_, table_);
-}
-
-std::vector<std::string> KeyMapping::ListOtherTables() {
-  const SqlRows rows = connection_.Execute(FormatOtherTablesQuery());
-  std::vector<std::string> tables;
-  tables.reserve(rows.GetRowCount());
-  for (int row = 0; row < rows.GetRowCount(); ++row) tables.emplace_back(rows.GetText(row, 0));
-  return tables;
 }
 
 uint64_t KeyMapping::HashKey(std::string_view key, uint64_t rehash_count) const {

@@ -14,6 +14,9 @@ ServiceWriter::ServiceWriter(const SyncOptions& options, Connection& connection,
   next_offset_.server = connection.server();
   next_offset_.address_hash = connection.HashConfiguredAddresses();
   next_offset_.incarnation_id = ReadIncarnationId(connection, options.GetObjectName());
+  next_offset_.database_oid =
+      connection.Execute("SELECT oid FROM pg_database WHERE datname = current_database()")
+          .GetInteger(0, 0);
   // The version of a restored cluster does not count the updates of its backup.
   if (next_offset_.cluster_id != service_.GetClusterId()) next_offset_.update_count = 0;
   next_offset_.cluster_id = service_.GetClusterId();

@@ -54,6 +54,9 @@ void SourceValidator::ValidateServer() {
 void SourceValidator::ValidateTakeover() {
   const std::string schema = options_.GetObjectName();
   connection_.OpenSibling(Connection::Mode::kReplication);
+  for (const std::string& connection_string : options_.peer_databases) {
+    const Connection peer_connection(connection_string);
+  }
   ValidateTablePrivileges(connection_, table_);
   ServiceClient service(options_.client);
   // A running connector may change the state and the offset between these reads.

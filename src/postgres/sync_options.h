@@ -2,6 +2,7 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
 #include "client/client_options.h"
 #include "graph/update.h"
@@ -15,7 +16,8 @@ using ColumnNames = std::array<std::string, kLinkFieldCount>;
 // The flags of `spantree sync postgres`; see docs/postgres.md.
 struct SyncOptions {
   ClientOptions client;
-  std::string database;  // May contain a password, so no message includes it.
+  std::string database;                     // May contain a password, so no message includes it.
+  std::vector<std::string> peer_databases;  // As `database`.
   std::string table;
   ColumnNames columns = {"link_id", "site_a", "site_b", "cost"};
   std::string tree_table;

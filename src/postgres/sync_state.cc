@@ -116,10 +116,10 @@ void UpgradeSchema(Connection& connection, const std::string& schema) {
 }  // namespace
 
 std::string SyncOffset::ToString() const {
-  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {} {} {}", schema_id, chunk_number,
-                     FormatLsn(lsn), server.system_id, server.timeline, server.start_time_us,
-                     cluster_id, update_count, link_ids.min, link_ids.max, write_number,
-                     address_hash, generation_id, incarnation_id);
+  return fmt::format("postgres {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", schema_id,
+                     chunk_number, FormatLsn(lsn), server.system_id, server.timeline,
+                     server.start_time_us, cluster_id, update_count, link_ids.min, link_ids.max,
+                     write_number, address_hash, generation_id, incarnation_id, database_oid);
 }
 
 std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
@@ -137,6 +137,7 @@ std::optional<SyncOffset> SyncOffset::Parse(const std::string& text) {
   if (input && !input.eof()) input >> offset.address_hash;
   if (input && !input.eof()) input >> offset.generation_id;
   if (input && !input.eof()) input >> offset.incarnation_id;
+  if (input && !input.eof()) input >> offset.database_oid;
   if (!input) return std::nullopt;
   return offset;
 }

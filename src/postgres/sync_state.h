@@ -44,6 +44,7 @@ struct SyncOffset {
   uint64_t address_hash = 0;    // Connection::HashConfiguredAddresses, or 0 if it is unknown.
   uint64_t generation_id = 0;   // Of that cluster.
   uint64_t incarnation_id = 0;  // ReadIncarnationId.
+  uint64_t database_oid = 0;
 
   std::string ToString() const;
   // Returns nullopt for the offset of another kind of source.

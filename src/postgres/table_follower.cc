@@ -330,6 +330,8 @@ void TableFollower::CopyTable() {
   Connection reader =
       OpenFencedSession(connection_, schema_, SyncLock::kCopyReader, *progress_.owner);
   const Lsn lsn = CreateSlot(schema_, *progress_.owner, reader);
+  // The sources of other databases may have found this one only now, by its slot.
+  if (site_mapping_) site_mapping_->ClearCache();
   LogProgress("copying {} at LSN {}", table_.name, FormatLsn(lsn));
   uint64_t row_count = 0;
   ReadAllRows(reader, table_, [&](ChangeBatch batch) {

@@ -25,6 +25,7 @@ TOKEN = "5ec7e7" * 10 + "abcd"
         (f"sync postgres --table t --password={PASSWORD}", "not expected: --password=***"),
         (f"sync postgres --table t --dsn=postgres://a:{PASSWORD}@b", "not expected: --dsn=***"),
         (f"sync postgres --table t host=a password={PASSWORD}", "not expected: password=***"),
+        (f"sync postgres --table t --peer-database a:{PASSWORD}", "--peer-database is not a"),
         (f"status --token-file {TOKEN}", "file of --token-file: No such file or directory"),
         (f"status --endpoints http://a:{PASSWORD}@localhost:1", "--endpoints has a user"),
         (f"status --endpoints a:{PASSWORD},/@localhost:1", "--endpoints has a user"),
