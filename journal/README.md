@@ -258,6 +258,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
+- [bug-documented-update-deletes-kept-links](bug-documented-update-deletes-kept-links.md): The manual's statement deleted a link that the operator had kept
 - [bug-drain-ignores-loading-replicas](bug-drain-ignores-loading-replicas.md): A drain directly after a restart was accepted, although it could not fit
 - [bug-drain-refused-during-resize](bug-drain-refused-during-resize.md): A drain was refused for memory that it would free
 - [bug-early-sighup-ends-node](bug-early-sighup-ends-node.md): A SIGHUP just after the start ended a node
@@ -419,6 +420,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-write-order](bug-python-write-order.md): An earlier write of the Python client overwrote a later one
 - [bug-quoted-cost-splits-site](bug-quoted-cost-splits-site.md): `--literal-names` with quoted costs stored a name in NFD as a second site
 - [bug-read-gets-410-after-forced-recovery](bug-read-gets-410-after-forced-recovery.md): A read without `min_version` got `410` after a forced recovery during a bulk run
+- [bug-read-token-stops-connector](bug-read-token-stops-connector.md): A connector with the read token stopped the running one
 - [bug-readers-with-own-rules](bug-readers-with-own-rules.md): `diff` and Python misread input that `import` reads or refuses
 - [bug-reads-exceed-memory-of-full-node](bug-reads-exceed-memory-of-full-node.md): Reads beside an overload took a nearly full node beyond its memory
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots

@@ -45,7 +45,11 @@ A source is invisible until it has a slot, so a first copy compares its site key
 A database in `--peer-database` that is down delays the next new key, and everything after it.
 The table has the seconds for the same three copies as above, now from three databases of one server.
 
-COST_TABLE
+| Other databases | Before | After |
+|---|---|---|
+| 0 | 9.8, 9.7, 10.6 | 8.5, 10.5, 10.8 |
+| 1 | 10.0, 10.0, 9.9 | 9.0, 9.5, 11.4 |
+| 2 | 9.3, 10.1, 8.7 | 11.4, 11.2, 11.1 |
 
 **Still open** for a source that the connector cannot reach: one on another server or of another role without `--peer-database`, as the expected failure of that test shows.
 It is also open for ids that a running 0.2.0 assigns, until the next copy. Such sources share only the cluster. Its content is the same whether two sources have

@@ -94,11 +94,10 @@ void RecordLostLinks(Connection& connection, const SyncOptions& options, const I
   if (counts.GetInteger(0, 0) == 0) return;
   throw InputError(fmt::format(
       "the database has or may have lost transactions that the service has stored, and the cluster "
-      "has {0} links that either they or another writer have put. The table {1}.unknown_links "
-      "lists "
-      "them. Set its column is_lost to true for the links to delete, and to false for those to "
-      "keep, "
-      "which are all if the database has lost nothing. Then run this command once with --recopy",
+      "has {0} links that either they or another writer have put. They are the rows of "
+      "{1}.unknown_links whose is_lost is NULL. Set it to true for the links to delete, and to "
+      "false for those to keep, which are all if the database has lost nothing. Then run this "
+      "command once with --recopy",
       counts.GetInteger(0, 0), schema));
 }
 

@@ -32,6 +32,16 @@ std::vector<SourceState> ServiceClient::ListSources() {
       [&](const auto& callback) { client.ListSources(callback); });
 }
 
+void ServiceClient::CheckWriteAccess() {
+  const auto send_request = [&](const char* method, const std::string& target) {
+    return Await<boost::json::value>(
+        [&](const auto& callback) { client.SendRequest(method, target, "", callback); });
+  };
+  const boost::json::value response = send_request("POST", "/v1/sessions");
+  send_request("DELETE",
+               fmt::format("/v1/sessions/{}", response.at("session").as_string().c_str()));
+}
+
 Version ServiceClient::ReadVersion() {
   return Await<QueryResults>(
              [&](const auto& callback) { client.AnswerQueries({TotalQuery{}}, {}, callback); })

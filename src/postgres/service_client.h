@@ -28,6 +28,8 @@ struct ServiceClient {
   }
 
   std::vector<SourceState> ListSources();
+  // Throws if the token does not permit writes. Fences no writer.
+  void CheckWriteAccess();
   // Linearizable.
   Version ReadVersion();
   // Whether the cluster has ever been restored from a backup, or recovered.

@@ -59,6 +59,7 @@ void SourceValidator::ValidateTakeover() {
   }
   ValidateTablePrivileges(connection_, table_);
   ServiceClient service(options_.client);
+  service.CheckWriteAccess();
   // A running connector may change the state and the offset between these reads.
   std::optional<SyncState> state = FindState(connection_, schema);
   const std::vector<SourceState> sources = service.ListSources();

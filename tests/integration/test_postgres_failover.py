@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+import re
 import shutil
 import subprocess
 import threading
@@ -12,7 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from cluster_processes import TIMEOUT_S, wait_until
+from cluster_processes import REPOSITORY, TIMEOUT_S, wait_until
 from postgres_processes import PostgresServer
 from replicated_table import ReplicatedTable
 from synced_table import INTEGER_TABLE, format_insert
@@ -261,6 +262,17 @@ def test_operator_decides_about_links_that_another_writer_may_have_put(replicate
     assert sorted(row["id"] for row in rows) == ["55", "60", "61"]
     sync.start_connector("--recopy").wait_for_log("following")
     assert sync.export_links() == {**other_links, **sync.read_table_links(sync.rows_query)}
+
+
+def test_manuals_statement_keeps_an_earlier_decision(sync):
+    manual = (REPOSITORY / "docs/postgres.md").read_text()
+    (statement,) = re.findall("^UPDATE spantree_postgres.unknown_links .*", manual, re.MULTILINE)
+    sync.execute_sql(INTEGER_TABLE)
+    sync.start_connector().wait_for_log("following")
+    sync.execute_sql("INSERT INTO spantree_postgres.unknown_links VALUES (55, false), (60, NULL)")
+    sync.execute_sql(statement)
+    query = "SELECT id FROM spantree_postgres.unknown_links WHERE is_lost"
+    assert sync.execute_sql(query) == [{"id": "60"}]
 
 
 def restore_cluster(sync, backup_directory):

@@ -1,6 +1,7 @@
 """`spantree sync postgres` runs no code of other roles, and a refused one changes nothing."""
 
-from cluster_processes import wait_until
+from authorities import get_credential_flags, initialize_authority
+from cluster_processes import Cluster, wait_until
 from synced_table import INTEGER_TABLE, format_insert
 
 
@@ -69,6 +70,25 @@ def test_connector_without_a_privilege_does_not_stop_the_running_one(sync):
         assert expected_error in sync.start_connector(tree_table=tree_table).wait_for_error()
     sync.wait_for_slot()
     assert "reconnecting" not in connector.read_log()
+
+
+def test_connector_with_the_read_token_does_not_stop_the_running_one(sync, tmp_path):
+    authority = initialize_authority(tmp_path / "authority")
+    cluster = Cluster(
+        tmp_path / "secure", 1, ["--security-dir", str(authority / "hosts/localhost")]
+    )
+    cluster.start()
+    try:
+        sync.flags["--endpoints"] = f"localhost:{cluster.base_port}"
+        sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+        connector = sync.start_connector(*get_credential_flags(authority, "write"))
+        connector.wait_for_log("following")
+        error = sync.start_connector(*get_credential_flags(authority, "read")).wait_for_error()
+        assert "forbidden" in error
+        sync.wait_for_slot()
+        assert "reconnecting" not in connector.read_log()
+    finally:
+        cluster.stop()
 
 
 def test_other_cluster_is_refused_although_the_table_has_not_changed(sync, start_cluster):

@@ -147,7 +147,8 @@ def test_site_keys_of_a_peer_database_get_different_ids(sync, tmp_path, layout):
         uris = {name: server.get_uri(user=name) for name, server in servers.items()}
         for name, server in servers.items():
             server.execute_sql(
-                f"""CREATE ROLE {name} LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO {name};
+                f"""CREATE ROLE {name} LOGIN REPLICATION;
+                GRANT CREATE ON DATABASE postgres TO {name};
                 CREATE TABLE {name} ({SITE_COLUMNS}); ALTER TABLE {name} OWNER TO {name}"""
             )
         for name, peer_name in itertools.permutations(servers):
