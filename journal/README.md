@@ -490,6 +490,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one
 - [bug-second-word-fills-empty-cell](bug-second-word-fills-empty-cell.md): The second word of a name was taken for an empty cell
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
+- [bug-self-loops-block-rebuild](bug-self-loops-block-rebuild.md): Self-loops kept a forest node from recomputing the tree
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-sequential-writer-refused](bug-sequential-writer-refused.md): A client with one request at a time got 429
@@ -554,6 +555,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-tls-burst-evicts-clients](bug-tls-burst-evicts-clients.md): A burst of clients with tokens was evicted
 - [bug-tls-limit-delays-health-checks](bug-tls-limit-delays-health-checks.md): The limit of anonymous TLS connections delayed health checks, and took repeated bursts for a flood
+- [bug-tls-limit-evicts-verified-clients](bug-tls-limit-evicts-verified-clients.md): Idle connections kept the Python client out of the nodes that it had discovered
 - [bug-transfer-exit-before-redirects](bug-transfer-exit-before-redirects.md): A stopping leader exited before the last writes arrived
 - [bug-transfer-on-slow-disks](bug-transfer-on-slow-disks.md): A leadership transfer never completed under load on slow disks
 - [bug-transfer-to-stopping-node](bug-transfer-to-stopping-node.md): The leadership went to a node that was about to exit
@@ -589,3 +591,4 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-write-queue-stalls-for-silent-replica](bug-write-queue-stalls-for-silent-replica.md): Writes stalled repeatedly after a small forest follower died
 - [bug-write-without-majority-applied](bug-write-without-majority-applied.md): A write just after the loss of the majority was not refused
 - [bug-wrong-cluster-accepted](bug-wrong-cluster-accepted.md): Wrong endpoints overwrote another cluster's links
+- [bug-zero-broadcast-saving](bug-zero-broadcast-saving.md): `--min-broadcast-saving 0` ended the coordinator at the first write

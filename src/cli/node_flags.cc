@@ -95,7 +95,8 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
                "Slots merge their certificates if that saves their cell this many links",
                /*min_count=*/0);
   AddSizeFlag(group, "--min-broadcast-saving", cluster.min_broadcast_saving_bytes,
-              "A cell broadcasts a payload to its shards if that saves it from sending this much");
+              "A cell broadcasts a payload to its shards if that saves it from sending this much")
+      ->check(CLI::Range(uint64_t{1}, kMaxValue).description(""));
   AddCountFlag(group, "--min-bulk-batch-updates", cluster.min_bulk_batch_updates,
                "A bulk run is merged into the tree in batches of at least this many puts");
   AddDurationFlag(group, "--bulk-idle-timeout", cluster.bulk_idle_timeout,

@@ -246,7 +246,7 @@ Awaitable<> Connection::ServeRequests() {
   }
   while (is_open) {
     is_open = co_await ServeRequest();
-    if (anonymous_id_ != 0)
+    if (anonymous_id_ != 0 && !awaits_token_)
       context_.anonymous_connections.MarkServed(client_gauges_.get(), anonymous_id_);
     body_reservation_.reset();
     result_reservation_.reset();
@@ -295,6 +295,7 @@ Awaitable<bool> Connection::ServeRequest() {
   keep_alive_ = message.keep_alive();
   supports_chunks_ = message.version() >= 11 && !HasHttp10Sender(message);
   is_head_request_ = message.method() == http::verb::head;
+  awaits_token_ = message.target() == "/v1/cluster-id";
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());
   // The duration of a read must not count for a write that arrives while its handler runs.

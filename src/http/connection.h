@@ -162,6 +162,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                   client_gauges_->reader_connection_count, max_reader_connections_};
   std::optional<ScopedCount> excess_connection_;
   uint64_t anonymous_id_ = 0;  // In AnonymousConnections. 0 unless the connection is anonymous.
+  // The last request was the one with which a client checks a node before it sends its token.
+  bool awaits_token_ = false;
   SocketStream stream_;
   boost::beast::flat_buffer read_buffer_;
   // The owner for WatchForCloseNotify. It has a value while that waits for the socket.

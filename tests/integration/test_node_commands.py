@@ -213,6 +213,12 @@ def test_inconsistent_flags_create_no_directory(tmp_path, flags, expected_messag
     assert not (tmp_path / "node").exists()
 
 
+def test_zero_broadcast_saving_is_refused(tmp_path):
+    flags = ["--seeds", f"127.0.0.1:{find_free_ports(1)}", "--min-broadcast-saving", 0]
+    result = run_command("node", "--data-dir", tmp_path / "node", *flags)
+    assert result.returncode != 0 and "--min-broadcast-saving: Value 0" in result.stderr
+
+
 def test_nodes_form_a_cluster_from_flags_alone(tmp_path):
     base_port = find_free_ports(6)
     peers = ",".join(f"localhost:{base_port + 3 + node_id}" for node_id in range(3))

@@ -54,6 +54,26 @@ def test_small_survivor_names_its_memory_and_a_new_forest_node_takes_over(make_c
     assert read_peak_mib(cluster, SURVIVOR) <= LIMIT_MIB
 
 
+def test_self_loops_do_not_count_as_sites_in_a_recomputation(make_cluster, tmp_path):
+    rows = (f"{each},{each},{each},1\n" for each in range(1, LINK_COUNT))
+    (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n0,1,2,1\n" + "".join(rows))
+    cluster = make_cluster(2, ["--checkpoint-interval", 1], uses_proxy=False)
+    cluster.node_flags = {0: ["--role", "log+shard", "--memory-limit", "2GiB"], 1: FOREST_FLAGS}
+    cluster.start_and_wait(cluster.members)
+    result = cluster.run_command("import", tmp_path / "graph.csv")
+    assert result.returncode == 0, result.stderr
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] == LINK_COUNT,
+        "the log is truncated",
+    )
+    cluster.replace_disk(1)
+    cluster.node_flags[1] = ["--role", "forest", "--memory-limit", f"{LIMIT_MIB}MiB"]
+    cluster.start_nodes([1])
+
+    wait_for_result(lambda: has_refused_or_answered(cluster), "the recomputation of the tree ends")
+    assert cluster.send_request(0, "/v1/tree")[1].get("link_count") == 1
+
+
 @mark_known_issue("the replay of the log checks no memory", is_strict=False)
 def test_small_survivor_replays_an_untruncated_log_within_its_limit(make_cluster, tmp_path):
     cluster = start_cluster_with_graph(make_cluster, tmp_path, checkpoint_interval_s=3600)

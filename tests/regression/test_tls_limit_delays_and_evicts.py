@@ -1,6 +1,7 @@
 """At the limit of anonymous TLS connections, clients with tokens and health checks get through."""
 
 import contextlib
+import http.client
 import socket
 import ssl
 import time
@@ -50,6 +51,19 @@ def test_idle_anonymous_connections_delay_no_health_check(make_cluster, tmp_path
         assert node.send_request(stack, node.open_socket(), "/healthz")
         delay_s = time.monotonic() - start_time
     assert delay_s < 3
+
+
+def test_client_sends_its_token_after_checking_the_cluster_id(make_cluster, tmp_path):
+    node = TlsNode(make_cluster, tmp_path)
+    with contextlib.ExitStack() as stack:
+        client = http.client.HTTPSConnection("localhost", node.port, context=node.context)
+        stack.callback(client.close)
+        client.request("GET", "/v1/cluster-id")
+        client.getresponse().read()
+        for _ in range(ANONYMOUS_LIMIT + 4):
+            assert node.send_request(stack, node.open_socket(), "/livez")
+        client.request("GET", "/v1/tree", headers={"Authorization": f"Bearer {node.token}"})
+        assert client.getresponse().status == 200
 
 
 def test_repeated_bursts_of_clients_are_served(make_cluster, tmp_path):

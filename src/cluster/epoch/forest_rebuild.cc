@@ -22,7 +22,13 @@ class ForestRebuild::TreeBuilder {
   // Throws IoError if the sites do not fit.
   void AddLinks(std::span<const Link> links) {
     const size_t previous_site_count = kruskal_.site_count();
-    kruskal_.AddLinks(links);
+    // A self-loop creates no site, but would count as one in `kruskal_`.
+    const auto is_self_loop = [](const Link& link) { return link.site_a == link.site_b; };
+    for (auto begin = links.begin(); begin != links.end();) {
+      const auto end = std::find_if(begin, links.end(), is_self_loop);
+      kruskal_.AddLinks({begin, end});
+      begin = std::find_if_not(end, links.end(), is_self_loop);
+    }
     if (kruskal_.site_count() > previous_site_count &&
         !CanHoldSites(*account_, kruskal_.site_count())) {
       refused_site_count_ = kruskal_.site_count();
