@@ -66,7 +66,11 @@ TEST(OneHistoryTest, FormerSoleVoterListensForNodesThatKnowBetter) {
   // Only a node without a role is left to tell it.
   scenario.StopNodes({1, 2});
   scenario.ReplaceDisk(0, old_disk);
+  // The first notice must not precede the election that the node would hold without listening.
+  scenario.world().Isolate(std::vector<NodeId>{0});
   scenario.StartNodes({0});
+  scenario.world().RunFor(700ms);
+  scenario.client().HealNetwork();
   scenario.ExpectRefusals({0, gateway}, HasSubstr("its member list is obsolete"));
   scenario.StartNodes({1, 2});
   scenario.CheckFinalState();
