@@ -9,5 +9,5 @@
 | Fix | The connector searches unless it has evidence that nothing was lost. The offset records the cluster's generation, and the database's *incarnation*: a hash of the server's id, timeline and start time, and of the state table's file. If both differ from the present ones, the search covers all ids that the keys can have. So it does without an offset, unless the cluster has never been restored or recovered, and is not the one from which the source was deleted. This replaces the recorded chunk. |
 | Not chosen | Storing the abandoned chunk ranges would spare a search after a lossless failover or a restart. But a backup of a recovered cluster has an offset outside those ranges, and still has the lost link. |
 | Cost | After a restore or recovery of the cluster, a mere restart of PostgreSQL since the offset causes a copy and one export of the graph. With integer keys, the operator must then mark the links of other writers, even if nothing was lost. The links in the registries of connectors with the same database and role need no decision. The offset has two more numbers. |
-| Limits | A virtual machine that is reset together with its memory keeps the incarnation. That matters only if the cluster is also recovered to an offset from before that snapshot, with later links. An offset of 0.2.0 may be newer than a restore, so the first start after an upgrade searches only with `--recopy` or after a failover. |
+| Limits | A virtual machine that is reset together with its memory keeps the incarnation. That matters only if the cluster is also recovered to an offset from before that snapshot, with later links. A database from before the first copy, with a cluster that has lost the offset, looks like a new setup. An offset of 0.2.0 may be newer than a restore, so the first start after an upgrade searches only with `--recopy` or after a failover. |
 | Tests | `test_restored_link_of_a_lost_transaction_is_found`, `test_lost_link_that_is_newer_than_the_recovered_offset_is_found`, `test_lost_link_is_found_after_*`. Two guard against a needless exit: `test_restore_after_a_lossless_failover_needs_no_decision_about_another_connector` and `test_link_of_another_writer_needs_a_decision_only_after_a_restore_and_a_restart`. |

@@ -52,7 +52,7 @@ The table has the seconds for the same three copies as above, now from three dat
 | 2 | 9.3, 10.1, 8.7 | 11.4, 11.2, 11.1 |
 
 **Still open** for a source that the connector cannot reach: one on another server or of another role without `--peer-database`, as the expected failure of that test shows.
-It is also open for ids that a running 0.2.0 assigns, until the next copy. Such sources share only the cluster. Its content is the same whether two sources have
+It is also open for ids that a running 0.2.0 assigns, until the next copy, and for the links that a removed connector has left, whose key tables are gone. Such sources share only the cluster. Its content is the same whether two sources have
 one site key or two colliding ones, so no connector can tell these cases apart. The first option below was built for link keys, and then reverted.
 
 | Option | Why it fails |
