@@ -154,8 +154,8 @@ void GeoJsonFormatter::FinishCollection(const boost::json::object& members, std:
   is_collection_open_ = false;
   if (unlocated_count_ == 0) return;
   fmt::print(stderr,
-             "warning: {} links have a null geometry, because the sites file lacks a site or has "
-             "its name twice; the first is {}",
+             "warning: {} links have a null geometry, because the sites file lacks a site or its "
+             "position, or has its name twice; the first is {}",
              std::exchange(unlocated_count_, 0), std::exchange(first_unlocated_row_, {}));
 }
 

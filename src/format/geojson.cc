@@ -23,8 +23,11 @@ constexpr auto kSiteFields =
                              {"longitude", {"lon", "lng", "long", "x"}, CsvField::Kind::kNumber},
                              {"latitude", {"lat", "y"}, CsvField::Kind::kNumber}});
 
+constexpr int kMaxLongitude = 180;
+constexpr int kMaxLatitude = 90;
+
 // No valid value has a thousands separator, so a comma is the decimal separator.
-double ParseDegrees(std::string_view field_name, std::string_view text, int limit) {
+std::optional<double> TryParseDegrees(std::string_view text, int limit) {
   std::string number = ReplaceTypography(text);
   if (number.starts_with('+') && !number.starts_with("+-")) number.erase(0, 1);
   std::ranges::replace(number, ',', '.');
@@ -33,8 +36,19 @@ double ParseDegrees(std::string_view field_name, std::string_view text, int limi
   if (std::from_chars(number.data(), end, degrees).ptr == end && std::abs(degrees) <= limit) {
     return degrees;
   }
+  return std::nullopt;
+}
+
+double ParseDegrees(std::string_view field_name, std::string_view text, int limit) {
+  if (const std::optional<double> degrees = TryParseDegrees(text, limit)) return *degrees;
   throw InputError(fmt::format("{0} {1} is not a number of WGS 84 degrees from -{2} to {2}",
                                field_name, QuoteValue(text), limit));
+}
+
+// Some markers, such as -1, are valid degrees too. A single marker may be in the wrong column.
+bool IsMissingPosition(std::string_view longitude, std::string_view latitude) {
+  return IsMissingValueMarker(longitude) && IsMissingValueMarker(latitude) &&
+         !(TryParseDegrees(longitude, kMaxLongitude) && TryParseDegrees(latitude, kMaxLatitude));
 }
 
 }  // namespace
@@ -81,8 +95,11 @@ std::vector<SiteId> GeoJsonWriter::ListMeanings(std::string_view text) const {
 void GeoJsonWriter::AddSite(const CsvHeader& header, const CsvTokenizer& tokenizer) {
   const CsvRecord record = tokenizer.fields();
   const size_t index = sites_.size();
-  sites_.push_back({ParseDegrees("longitude", header.GetValue(record, kLongitudeField), 180),
-                    ParseDegrees("latitude", header.GetValue(record, kLatitudeField), 90),
+  const std::string_view longitude = header.GetValue(record, kLongitudeField);
+  const std::string_view latitude = header.GetValue(record, kLatitudeField);
+  const bool has_position = !IsMissingPosition(longitude, latitude);
+  sites_.push_back({has_position ? ParseDegrees("longitude", longitude, kMaxLongitude) : NAN,
+                    has_position ? ParseDegrees("latitude", latitude, kMaxLatitude) : NAN,
                     std::string(RemoveFormulaGuard(header.GetValue(record, kNameField))),
                     tokenizer.line_number()});
   CheckUtf8("name", sites_[index].name);
@@ -120,6 +137,10 @@ const GeoJsonWriter::Site* GeoJsonWriter::FindSite(SiteId id) const {
       "the sites file has site {} as the site_id on line {} and as the name on line {}; pass "
       "--columns name= if the graph uses that site_id, or --columns site_id= if it uses the name",
       QuoteValue(sites_[by_name].name), sites_[by_key].line_number, sites_[by_name].line_number));
+}
+
+bool GeoJsonWriter::HasPosition(const Site* site) {
+  return site != nullptr && !std::isnan(site->longitude);
 }
 
 // Section 3.1.9 of the RFC cuts a line at the antimeridian.
@@ -165,7 +186,7 @@ void GeoJsonWriter::AppendFeature(const Link& link, const Site* start, const Sit
   append_site(R"(,"site_a":)", R"(,"name_a":)", link.site_a, start);
   append_site(R"(,"site_b":)", R"(,"name_b":)", link.site_b, end);
   output.append(properties) += R"(},"geometry":)";
-  if (start != nullptr && end != nullptr) {
+  if (HasPosition(start) && HasPosition(end)) {
     AppendLine(*start, *end, output);
   } else {
     output += "null";
@@ -184,7 +205,7 @@ std::vector<Link> GeoJsonWriter::AppendFeatures(std::span<const Link> links,
     const auto [start, end] = ends[index];
     output += std::exchange(has_features_, true) ? ",\n" : "\n";
     AppendFeature(links[index], start, end, names, properties, output);
-    if (start == nullptr || end == nullptr) unlocated_links.push_back(links[index]);
+    if (!HasPosition(start) || !HasPosition(end)) unlocated_links.push_back(links[index]);
   }
   return unlocated_links;
 }

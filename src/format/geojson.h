@@ -29,7 +29,7 @@ class GeoJsonWriter {
 
  private:
   struct Site {
-    double longitude = 0;
+    double longitude = 0;  // Both are NaN for a site without a position.
     double latitude = 0;
     std::string name;
     uint64_t line_number = 0;
@@ -47,6 +47,7 @@ class GeoJsonWriter {
   std::vector<SiteId> ListMeanings(std::string_view text) const;
   void AddSite(const CsvHeader& header, const CsvTokenizer& tokenizer);
   const Site* FindSite(SiteId id) const;
+  static bool HasPosition(const Site* site);
   static void AppendLine(const Site& start, const Site& end, std::string& output);
   static void AppendFeature(const Link& link, const Site* start, const Site* end,
                             const SiteNameTable& names, std::string_view properties,

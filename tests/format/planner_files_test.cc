@@ -179,6 +179,15 @@ TEST(GeoJsonTest, NeverGuessesAPosition) {
   }
 }
 
+TEST(GeoJsonTest, SiteWithTwoMissingCoordinatesHasNoPosition) {
+  for (const char* position : {";", "NA;NA", "None;None", "nan;nan", "-999;-999"}) {
+    const std::string rows = fmt::format("1;A;1;2\n2;B;3;4\n3;C;{}\n", position);
+    EXPECT_THAT(FormatGeometry(rows), HasSubstr("[[2,1],[4,3]]"));
+    EXPECT_THAT(FormatGeometry(rows, SiteId(3)), HasSubstr(":null"));
+  }
+  EXPECT_THAT(FormatGeometry("1;A;-1;-9\n2;B;3;4\n"), HasSubstr("[[-9,-1],[4,3]]"));
+}
+
 TEST(PlannerFilesTest, TabsBeforeAQuotedFieldAreDropped) {
   EXPECT_EQ(
       ConvertCsv("from,\tto,\tcost\n\"Aue\",\t\"Hof\",\t1\n\t\"Hof\", \t \"Ulm, D\",\t\"2\"\n"),

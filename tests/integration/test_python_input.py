@@ -248,6 +248,19 @@ def test_short_row_in_a_list_of_a_dict_reader_is_refused(client):
     assert [link.cost for link in get_links(client)] == [4, 4, 7]
 
 
+def test_delete_and_reprice_may_repeat_the_whole_link(client):
+    header = "op,link_id,site_a,site_b,cost"
+    client.put_links([(index, index, index + 1, 1) for index in range(1, 6)])
+    for row, expected in ("reprice,1,2,,4", "must be empty"), ("delete,5,6,1", "restval"):
+        assert_refused(client, client.apply_updates, csv.DictReader([header, row]), expected)
+    # The cost of a delete is unused, so its point is no thousands separator.
+    client.apply_updates(csv.DictReader([header, "delete,1,1,2,1.251", "reprice,2,2,3,950"]))
+    frame = pandas.DataFrame(client.export_site_links([5]))
+    assert client.run_what_if(frame.assign(op="delete")).after.total_cost == 951
+    client.apply_updates(frame.assign(op="reprice", cost=7))
+    assert [link.cost for link in get_links(client)] == [950, 1, 7, 7]
+
+
 def test_row_names_of_a_dict_reader_are_refused_and_short_deletes_are_not(client):
     lines = ["from,to,cost,note", "1,11,12,4,", "2,12,13,5,"]
     assert_refused(client, client.put_links, csv.DictReader(lines), "row name")

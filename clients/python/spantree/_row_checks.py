@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from ._columns import find_widened_value, select_widened_costs
+from ._values import is_empty_field
 
 _NUMBER = re.compile(r"\s*[-+]?[.,]?[0-9][-+.,eE0-9]*\s*")
 _LONG_ROW_DEFECT = (
@@ -82,7 +83,10 @@ class FieldCountCheck:
         absent_titles = [title for title in row if title and row[title] is None]
         # A program may well give None for the sites of a reprice.
         is_short = set(absent_titles) - set([] if self._is_dict_reader else field_titles[2:4])
-        if not is_short or self._short_row_error or str(operation).lower() == "delete":
+        if not is_short or self._short_row_error:
+            return
+        unused_values = (row[title] for title in field_titles[2:] if title is not None)
+        if str(operation).lower() == "delete" and all(map(is_empty_field, unused_values)):
             return
         message = (
             f"the row has no fields for {absent_titles}, so its values may be in the wrong "

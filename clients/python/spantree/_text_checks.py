@@ -46,7 +46,8 @@ class TextCheck:
     def add_row(self, fields: Sequence[Any], first_site_index: int | None) -> None:
         """`first_site_index` is that of the field in the first column, if that is a site."""
         operation, _, site_a, site_b, cost = fields
-        if isinstance(cost, str) and not self._shows_decimal_point:
+        operation = str(operation).lower()
+        if isinstance(cost, str) and not self._shows_decimal_point and operation != "delete":
             self._add_cost(cost)
         # Most rows have two known names.
         if type(site_a) is type(site_b) is str and site_a in self._names and site_b in self._names:
@@ -56,7 +57,7 @@ class TextCheck:
         else:
             self._has_unmarked_row = True
             self._final_labels.clear()
-        if str(operation).lower() != "put":
+        if operation != "put":
             return
         if type(site_a) is type(site_b) is int:
             self._has_put = True

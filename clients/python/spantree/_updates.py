@@ -8,7 +8,7 @@ from ._row_checks import TableError
 from ._sources import IMPLIED_PUT, NO_LINK_ID, Columns, read_source
 from ._text_checks import NameCheck
 from ._transport import MAX_BODY_BYTES, MAX_UPDATES_BODY_BYTES
-from ._values import convert_id, encode_site, format_cost
+from ._values import convert_id, encode_site, format_cost, is_empty_field
 
 MAX_ROWS_PER_REQUEST = 1_000_000
 ROWS_PER_BATCH = 100_000  # Per request, for an input that need not be atomic.
@@ -49,10 +49,13 @@ def encode_updates_body(rows: list[str]) -> bytes:
     return f'{{"updates":[{",".join(rows)}]}}'.encode()
 
 
-def _check_unused(operation: str, **values: Any) -> None:
-    for name, value in values.items():
-        if value is not None and str(value) not in ("", "nan", "<NA>"):
-            raise ValueError(f"{name} {value!r} must be empty for op {operation}")
+def _check_unused_sites(operation: str, site_a: Any, site_b: Any) -> None:
+    """As in a file, a row may repeat its link. A single site may be a value in the wrong column."""
+    if is_empty_field(site_a) != is_empty_field(site_b):
+        name, value = ("site_a", site_a) if is_empty_field(site_b) else ("site_b", site_b)
+        raise ValueError(
+            f"{name} {value!r} must be empty for op {operation}, unless the row has both sites"
+        )
 
 
 class EncodedUpdates:
@@ -104,10 +107,10 @@ class EncodedUpdates:
                 f"op {operation!r} is not put; use apply_updates, or pass columns={{'op': None}}"
             )
         if operation == "delete":
-            _check_unused(operation, site_a=site_a, site_b=site_b, cost=cost)
+            _check_unused_sites(operation, site_a, site_b)
             return _encode_delete(link_id)
         if operation == "reprice":
-            _check_unused(operation, site_a=site_a, site_b=site_b)
+            _check_unused_sites(operation, site_a, site_b)
             return _encode_reprice(link_id, cost)
         raise ValueError(
             f"op {operation!r} is not put, delete or reprice; correct it, or pass "

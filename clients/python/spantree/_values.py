@@ -83,18 +83,26 @@ def collect_site_texts(rows: list[dict[str, Any]]) -> set[str]:
 
 
 def replace_site_names(
-    rows: list[dict[str, Any]], sites: list[dict[str, str]]
+    rows: list[dict[str, Any]], sites: list[dict[str, str]], is_complete: bool = True
 ) -> list[dict[str, Any]]:
-    """Returns the rows with the ids of the names in `sites`, which are matched as by a node."""
+    """Returns the rows with the ids of the names in `sites`, which are matched as by a node.
+
+    A name stands for its NFC form unless it is stored itself, which only a complete list shows.
+    """
     ids_by_name = {site["name"]: site["site_id"] for site in sites}
-    site_ids = {
-        text: ids_by_name.get(text) or ids_by_name.get(unicodedata.normalize("NFC", text), text)
-        for text in collect_site_texts(rows)
-    }
+    site_ids = {}
+    for text in collect_site_texts(rows):
+        is_exact = text in ids_by_name or not is_complete
+        name = text if is_exact else unicodedata.normalize("NFC", text)
+        site_ids[text] = ids_by_name.get(name, text)
     return [
         row | {key: site_ids[row[key]] for key in _SITE_FIELDS if row.get(key) in site_ids}
         for row in rows
     ]
+
+
+def is_empty_field(value: Any) -> bool:
+    return value is None or str(value) in ("", "nan", "<NA>")
 
 
 def format_cost(value: Any) -> str:
