@@ -19,5 +19,6 @@ Values from the TOML file and the environment pass through the same options. The
 **What remains.** Release 0.2.0 took every `HH:MM` for a time, also in `nas01:30`. Requiring a date before it refused
 `backup-23:59` and `backup-10.01.2027-15:12`, so scheduled backups could have failed after the upgrade. Now an `HH:MM` is remote only
 if its hour directly follows two letters or ends an IPv4 address. So `backup23:59` is refused, and `nas-01:30` counts as local.
+No rule can tell that from `backup-23:59`, so a directory of this form without a year or seconds gets a warning with its local path.
 
 **Tests.** `test_path_options.py`.

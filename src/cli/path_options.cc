@@ -22,8 +22,26 @@ bool IsRemotePath(const std::string& path) {
          std::regex_search(path.substr(0, colon_index), host_pattern);
 }
 
+// No rule tells the local backup-23:59 from the remote nas-01:30. A year or seconds show a time.
+void WarnOfAmbiguousPath(std::string_view option_name, const std::string& path) {
+  const std::string name = path.substr(0, path.find('/'));
+  const size_t colon_index = name.find(':');
+  if (colon_index == std::string::npos ||
+      std::regex_search(name, std::regex(R"(^[^:]*(20\d\d[^:]*\d\d:|:\d\d:\d\d))"))) {
+    return;
+  }
+  fmt::print(stderr,
+             "warning: {} {} is the local path {}, not one on a host {}; prefix it with ./ to omit "
+             "this warning\n",
+             option_name, QuoteValue(path), std::filesystem::absolute(path).native(),
+             QuoteValue(name.substr(0, colon_index)));
+}
+
 void CheckLocalPath(std::string_view option_name, const std::string& path, bool is_directory) {
-  if (path != "-" && !IsRemotePath(path)) return;
+  if (path != "-" && !IsRemotePath(path)) {
+    if (is_directory) WarnOfAmbiguousPath(option_name, path);
+    return;
+  }
   const bool is_url = path.find("://") != std::string::npos;
   std::error_code error;
   if (!is_directory && !is_url && std::filesystem::exists(path, error)) return;

@@ -99,3 +99,10 @@ def test_local_paths_may_have_a_colon(start_cluster, tmp_path):
         result = run_in_directory(tmp_path, "backup", path, SPANTREE_ENDPOINTS=endpoint)
         assert result.returncode == 0, result.stderr
         assert (tmp_path / path / "manifest.json").exists()
+        assert ("warning" in result.stderr) == (path in ("backup-23:59", "run_15:12/graph"))
+
+
+def test_name_that_may_be_a_host_is_reported_as_local(tmp_path):
+    result = run_in_directory(tmp_path, "backup", "nas-01:30/nightly")
+    expected = f'local path {tmp_path}/nas-01:30/nightly, not one on a host "nas-01"'
+    assert result.stderr.count(expected) == 1, result.stderr
