@@ -96,7 +96,7 @@ class FileImport {
     if (job_) SkipResumedRows(reader);
     if (!reader.HasField(kLinkIdField)) {
       numbered_rows_.emplace(command_.options(), options_, skipped_row_count_);
-      if (!options_.replaces_links) numbered_rows_->GuardIds(OpenSessionOnce());
+      if (!options_.replaces_links) numbered_rows_->GuardIds(OpenSessionOnce().id());
     }
     WriteRows(input, reader);
     // Freeing gigabytes stalls a virtual machine's network for seconds (journal/early-stall.md).
@@ -119,9 +119,9 @@ class FileImport {
                     kMaxUpdatesPerRequest));
   }
 
-  SessionId OpenSessionOnce() {
+  ImportSession& OpenSessionOnce() {
     if (!session_) session_.emplace(command_);
-    return session_->id();
+    return *session_;
   }
 
   void OpenJob(uint64_t content_hash) {
@@ -225,12 +225,15 @@ class FileImport {
     PrepareRows(rows.row_count);
     // Only now, so that a refused command leaves the job's count.
     if (job_ && options_.restarts_job) job_->StartJob();
+    // A link id guard would end with its session.
+    if (job_ && (!numbered_rows_ || options_.replaces_links)) job_->AllowTakeover();
 
     BulkWriteOptions options{.prefetched_rows = prefetched_rows,
                              .bulk_start_row = ChooseBulkStartRow(rows)};
     has_requested_bulk_run_ = options.bulk_start_row.has_value();
     options.rows_per_request = GetRowsPerRequest(has_requested_bulk_run_);
     options.divides_requests = !options_.rows_per_request;
+    options.skipped_row_count = skipped_row_count_;
     options.on_rows_parsed = [&](uint64_t row_count) { PrepareRows(row_count); };
     options.take_site_names = [&](std::span<const Update> batch) {
       return site_name_client_.TakeUnsentNames(site_names_.table(), batch);
@@ -246,8 +249,17 @@ class FileImport {
     };
     options.is_interrupted = ImportSignals::IsInterrupted;
     const ImportSignals signals(input);
-    const RowSource source{[&](size_t max_count) { return ReadRows(reader, max_count); },
-                           [&] { return reader.IsAtEnd(); }, [&] { input.InterruptPipe(); }};
+    uint64_t read_row_count = 0;
+    const auto read_rows = [&](size_t max_count) {
+      std::vector<Update> batch = ReadRows(reader, max_count);
+      read_row_count += batch.size();
+      return batch;
+    };
+    // Blank lines or a footer may follow the last row of a file.
+    const auto is_at_end = [&] {
+      return (file_rows_ && read_row_count == rows.row_count) || reader.IsAtEnd();
+    };
+    const RowSource source{read_rows, is_at_end, [&] { input.InterruptPipe(); }};
     report_ = WriteAllRows(command_.io_context(), command_.client(), source, options);
   }
 

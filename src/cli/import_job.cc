@@ -23,7 +23,7 @@ std::string DeriveJobName(const ImportOptions& options, uint64_t content_hash) {
 
 }  // namespace
 
-ImportJob::ImportJob(ClientCommand& command, const ImportOptions& options, SessionId session,
+ImportJob::ImportJob(ClientCommand& command, const ImportOptions& options, ImportSession& session,
                      uint64_t content_hash, bool is_pipe)
     : command_(command),
       options_(options),
@@ -33,13 +33,18 @@ ImportJob::ImportJob(ClientCommand& command, const ImportOptions& options, Sessi
 
 void ImportJob::StartJob() {
   const boost::json::value job = command_.SendRequest(
-      "POST", fmt::format("/v1/jobs?key={}&session={}&restart={}", ComputeChecksum(name_), session_,
-                          options_.restarts_job));
+      "POST", fmt::format("/v1/jobs?key={}&session={}&restart={}", ComputeChecksum(name_),
+                          session_.id(), options_.restarts_job));
   stored_row_count_ = job.at("update_count").to_number<uint64_t>();
   other_update_count_ = job.at("other_update_count").to_number<uint64_t>();
   if (const boost::json::value* checksum = job.as_object().if_contains("job_checksum")) {
     stored_checksum_ = ParseUnsigned("job_checksum", checksum->as_string());
   }
+}
+
+void ImportJob::AllowTakeover() {
+  command_.client().AllowJobTakeover({ComputeChecksum(name_), stored_row_count_,
+                                      std::bind_front(&ImportSession::SetSession, &session_)});
 }
 
 // The log stores the result, so this function is part of its format.
@@ -57,7 +62,7 @@ void ImportJob::CheckResumedRows() const {
 }
 
 void ImportJob::FinishJob() {
-  command_.SendRequest("POST", fmt::format("/v1/jobs/finish?session={}", session_));
+  command_.SendRequest("POST", fmt::format("/v1/jobs/finish?session={}", session_.id()));
 }
 
 uint64_t ImportJob::GetResumedRowCount() const {

@@ -7,18 +7,20 @@
 
 #include "cli/client_command.h"
 #include "cli/import_options.h"
+#include "cli/import_session.h"
 
 namespace spantree {
 
 class ImportJob {
  public:
-  // Of a pipe, `content_hash` covers only the first block. `command` and `options` must outlive the
-  // job.
-  ImportJob(ClientCommand& command, const ImportOptions& options, SessionId session,
+  // Of a pipe, `content_hash` covers only the first block. The references must outlive the job.
+  ImportJob(ClientCommand& command, const ImportOptions& options, ImportSession& session,
             uint64_t content_hash, bool is_pipe);
 
   // Ends the job's previous session. With --restart, it also erases the job's count.
   void StartJob();
+  // As in Client::AllowJobTakeover. It follows StartJob, and precedes the first write.
+  void AllowTakeover();
   // Returns the number of rows that earlier runs have stored. Throws InputError if skipping them
   // needs the user's decision.
   uint64_t GetResumedRowCount() const;
@@ -38,7 +40,7 @@ class ImportJob {
   const ImportOptions& options_;
   std::string name_;
   bool is_input_identified_;
-  SessionId session_;
+  ImportSession& session_;
   uint64_t stored_row_count_ = 0;
   uint64_t other_update_count_ = 0;  // Stored outside the job since its first row.
   std::optional<uint64_t> stored_checksum_;

@@ -11,12 +11,13 @@ namespace spantree {
 class ImportSession {
  public:
   // Creates the session, which the client of `command` then uses for all writes.
-  explicit ImportSession(ClientCommand& command)
-      : renewer_(command.options(), CreateSession(command)) {
+  explicit ImportSession(ClientCommand& command) : command_(command) {
+    SetSession(CreateSession(command));
     command.client().UseOnlySession(id());
   }
 
-  SessionId id() const { return renewer_.session(); }
+  SessionId id() const { return renewer_->session(); }
+  void SetSession(SessionId session) { renewer_.emplace(command_.options(), session); }
 
  private:
   static SessionId CreateSession(ClientCommand& command) {
@@ -24,7 +25,8 @@ class ImportSession {
     return SessionId(ParseUnsigned("session", response.at("session").as_string()));
   }
 
-  SessionRenewer renewer_;
+  ClientCommand& command_;
+  std::optional<SessionRenewer> renewer_;
 };
 
 }  // namespace spantree

@@ -142,9 +142,10 @@ class BulkWriter {
     is_at_end_ |= batch->updates.empty();
     if (batch->updates.empty()) return;
     ++pending_request_count_;
-    const bool is_whole_input = sent_row_count_ == 0 && batch->is_last;
-    const bool is_divisible = options_.divides_requests && !is_whole_input;
     sent_row_count_ += batch->updates.size();
+    const bool is_whole_input =
+        batch->is_last && options_.skipped_row_count + sent_row_count_ <= options_.rows_per_request;
+    const bool is_divisible = options_.divides_requests && !is_whole_input;
     ReadNextBatch();  // Overlaps with the encoding in Write.
     const WriteOptions write_options{batch->site_names,    GetBulkRole(*batch),
                                      batch->job_checksum,  options_.checks_site_names,

@@ -36,6 +36,7 @@ struct BulkWriteOptions {
   // Halves the requests while a node lacks the memory for them, unless one request has the whole
   // input, which then stays atomic. Excludes get_source_offset.
   bool divides_requests = false;
+  uint64_t skipped_row_count = 0;  // The rows of the whole input that precede those of the source.
   // Rows that the caller has already taken from the reader. They are sent first.
   std::span<const Update> prefetched_rows;
   // The rows after this many are sent as a bulk run.

@@ -152,6 +152,8 @@ void Client::WriteInBulk(std::span<const Update> updates, const WriteOptions& op
 
 void Client::UseOnlySession(SessionId session) { write_session_->UseOnlySession(session); }
 
+void Client::AllowJobTakeover(JobTakeover job) { write_session_->AllowJobTakeover(std::move(job)); }
+
 void Client::CancelWrites() { write_session_->CancelWrites(); }
 
 void Client::AbortCalls() { transport_->AbortCalls(); }

@@ -41,6 +41,13 @@ struct WriteOptions {
   bool is_divisible = false;
 };
 
+// A job (docs/api.md) that the client may continue in a new session.
+struct JobTakeover {
+  uint64_t key = 0;
+  uint64_t update_count = 0;  // Stored by the job so far.
+  std::function<void(SessionId)> on_new_session;
+};
+
 class Client {
  public:
   Client(boost::asio::io_context& io_context, ClientOptions options);
@@ -59,6 +66,9 @@ class Client {
   // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. All
   // later writes fail with SESSION_EXPIRED. No write may be pending.
   void UseOnlySession(SessionId session);
+  // `job` is that of this session. If a divisible write gets a size refusal after an attempt with
+  // an unknown outcome, a takeover fences that attempt, and shows whether it has been applied.
+  void AllowJobTakeover(JobTakeover job);
   // From now on, a write is sent only if an earlier attempt may have applied it. The others fail.
   void CancelWrites();
   // Fails all calls, now and later. The calls of other clients with a copy of these options fail

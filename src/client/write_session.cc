@@ -1,5 +1,6 @@
 #include "client/write_session.h"
 
+#include <boost/json/parse.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <ranges>
@@ -42,6 +43,10 @@ bool HasUnknownOutcome(wire::ErrorCode code) {
   return code == wire::OUTCOME_UNKNOWN || code == wire::TIMEOUT || code == wire::INTERNAL;
 }
 
+uint64_t ParseJobUpdateCount(std::string_view json) {
+  return boost::json::parse(json).at("update_count").to_number<uint64_t>();
+}
+
 HttpRequest MakeCloseRequest(SessionId session) {
   return {.method = "DELETE", .target = fmt::format("/v1/sessions/{}", session)};
 }
@@ -76,6 +81,7 @@ void WriteSession::UseOnlySession(SessionId session) {
   }
   first_sequence_ = 1;
   renews_session_ = false;
+  job_.reset();
 }
 
 void WriteSession::CancelWrites() {
@@ -175,6 +181,7 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
         --running_call_count_;
         if (range) {
           write.state = State::kAcknowledged;
+          if (job_) job_->update_count += write.update_count;
           // The retry timeout restarts, even if it has expired while this write was in flight.
           retry_state_ = {};
           for (PendingWrite& later_write : writes_ | std::views::take(kMaxPipelinedWrites))
@@ -252,13 +259,52 @@ void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, co
   });
 }
 
+// Returns the job's new session, unless the previous one has stored an unacknowledged write.
+boost::asio::awaitable<Result<SessionId>> WriteSession::TakeOverJob() {
+  const Duration timeout = transport_->GetAttemptTimeout(0);
+  HttpRequest request{.method = "POST", .target = "/v1/sessions"};
+  const Result<SessionId> session =
+      ParseResponse(co_await transport_->SendWithRetries(request, timeout, nullptr), ParseSession);
+  if (!session) co_return session;
+  request.target = fmt::format("/v1/jobs?key={}&session={}", job_->key, *session);
+  const Result<uint64_t> update_count = ParseResponse(
+      co_await transport_->SendWithRetries(request, timeout, nullptr), ParseJobUpdateCount);
+  if (!update_count) co_return update_count.error();
+  if (*update_count == job_->update_count) co_return session;
+  co_return Error{wire::CONFLICT, fmt::format("the job has update_count={}, not {}", *update_count,
+                                              job_->update_count)};
+}
+
+// `failure_` remains, and is resolved afterwards.
+void WriteSession::StartJobTakeover() {
+  ++running_call_count_;
+  transport_->Spawn<SessionId>([this] { return TakeOverJob(); },
+                               [this, self = shared_from_this()](Result<SessionId> session) {
+                                 --running_call_count_;
+                                 if (session) {
+                                   last_session_ = session_ = *session;
+                                   failure_->sequence = first_sequence_ = 1;
+                                   for (PendingWrite& write : writes_) write.may_be_applied = false;
+                                   job_->on_new_session(*session);
+                                 } else {
+                                   job_.reset();
+                                 }
+                                 Advance();
+                               });
+}
+
 void WriteSession::ResolveFailure() {
+  // An acknowledged later write shows that the refused one has been applied.
+  const bool is_divisible =
+      IsSizeRefusal(failure_->error) && writes_.front().is_divisible &&
+      std::ranges::count(writes_, State::kAcknowledged, &PendingWrite::state) == 0;
+  const bool has_unknown_outcome = std::ranges::any_of(writes_, &PendingWrite::may_be_applied);
+  if (is_divisible && has_unknown_outcome && job_ && !is_cancelled_) return StartJobTakeover();
   Error error = std::exchange(failure_, std::nullopt)->error;
   const bool has_expired_while_idle =
       error.code == wire::SESSION_EXPIRED && first_sequence_ > 1 && !writes_.front().may_be_applied;
   // Every attempt has then been refused, so other updates can have the same sequences.
-  const bool keeps_session = IsSizeRefusal(error) && writes_.front().is_divisible &&
-                             std::ranges::none_of(writes_, &PendingWrite::may_be_applied);
+  const bool keeps_session = is_divisible && !has_unknown_outcome;
   // A job cannot continue in another session, so its caller must not send smaller writes.
   if (!keeps_session && !renews_session_ && writes_.front().is_divisible)
     error.is_size_refusal = false;

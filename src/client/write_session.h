@@ -22,6 +22,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   void Write(std::string body, size_t update_count, const WriteOptions& options,
              Callback<VersionRange> callback);
   void UseOnlySession(SessionId session);
+  void AllowJobTakeover(JobTakeover job) { job_ = std::move(job); }
   void CancelWrites();
   // Blocks for one attempt, without running the transport's io_context. If that fails, the session
   // expires.
@@ -61,6 +62,8 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   boost::asio::awaitable<Result<VersionRange>> SendWrite(PendingWrite& write, uint64_t sequence);
   void AdjustWindow(size_t body_bytes, Duration latency, bool has_succeeded);
   void HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error);
+  boost::asio::awaitable<Result<SessionId>> TakeOverJob();
+  void StartJobTakeover();
   void ResolveFailure();
 
   std::shared_ptr<Transport> transport_;
@@ -69,6 +72,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   std::optional<SessionId> last_session_;  // Outlasts a failure, which resets session_.
   // Of UseOnlySession. It replaces `last_session_` once that is closed.
   std::optional<SessionId> next_session_;
+  std::optional<JobTakeover> job_;  // Its update_count includes the acknowledged writes.
   bool renews_session_ = true;
   bool is_cancelled_ = false;
   bool has_written_ = false;

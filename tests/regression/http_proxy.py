@@ -8,7 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 @contextlib.contextmanager
 def run_http_proxy(port, handle_request):
-    """Yields the endpoint. handle_request(target, forward) returns forward(), or None to reset."""
+    """Yields the endpoint. handle_request(target, forward) returns forward(), or None to reset.
+
+    `forward.body` is the request's body.
+    """
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -21,6 +24,7 @@ def run_http_proxy(port, handle_request):
                     response = connection.getresponse()
                     return response.status, response.getheaders(), response.read()
 
+            forward.body = body
             with contextlib.suppress(OSError):
                 if response := handle_request(self.path, forward):
                     status, headers, content = response

@@ -168,3 +168,114 @@ def test_job_resumes_after_a_part_of_a_divided_request(cluster, tmp_path):
     assert "resuming after row 50000" in result.stderr and result.returncode == 0, result.stderr
     tree = cluster.fetch_json(0)
     assert tree["version"] == tree["link_count"] == 150_000
+
+
+def run_small_node_proxy(cluster, delivery_step):
+    """Resets the first attempt of the first write, and refuses every later write of its size.
+
+    The reset attempt reaches the node "before" or "after" the next accepted request.
+    """
+    lock = threading.Lock()
+    reset_attempts, refusal_times = [], []
+
+    def handle_request(target, forward):
+        with lock:
+            if "&sequence=1&" in target and not reset_attempts:
+                reset_attempts.append(forward)
+                return None
+            is_write = target.startswith("/v1/updates")
+            if is_write and not reset_attempts:
+                return OVERLOAD
+            if is_write and len(forward.body) > 0.6 * len(reset_attempts[0].body):
+                refusal_times.append(time.monotonic())
+                return SIZE_REFUSAL if "&sequence=1&" in target else OVERLOAD
+            if not refusal_times or not (is_write or target.startswith("/v1/jobs?")):
+                return forward()
+            if delivery_step == "before":
+                reset_attempts[0]()
+            response = forward()
+            reset_attempts[0]()
+            return response
+
+    return run_http_proxy(cluster.get_http_port(0), handle_request)
+
+
+@pytest.mark.parametrize("delivery_step", ["before", "after"])
+def test_import_halves_a_request_with_an_unknown_outcome(cluster, tmp_path, delivery_step):
+    path = write_path_graph(tmp_path / "graph.csv", 200_000)
+    with run_small_node_proxy(cluster, delivery_step) as endpoint:
+        result = run_import(cluster, path, endpoint)
+    if delivery_step == "before":
+        assert "is unknown" in result.stderr and result.returncode == 1, result.stderr
+        result = cluster.run_command("import", path)
+        assert "resuming after row 100000" in result.stderr
+    assert result.returncode == 0 and "warning" not in result.stderr, result.stderr
+    tree = cluster.fetch_json(0)
+    assert tree["version"] == tree["link_count"] == 200_000
+    # The job has ended, in its new session.
+    assert "resuming" not in cluster.run_command("import", path).stderr
+
+
+@pytest.mark.parametrize("delivery_step", ["before", "after"])
+def test_python_halves_a_request_with_an_unknown_outcome(cluster, monkeypatch, delivery_step):
+    monkeypatch.setattr("spantree._transport._SIZE_REFUSAL_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("spantree._writer.ROWS_PER_BATCH", 2000)
+    links = [(index, index, index + 1, 1) for index in range(10_000, 14_000)]
+    with (
+        run_small_node_proxy(cluster, delivery_step) as endpoint,
+        spantree.Client(endpoint, discover_nodes=False, timeout_s=TIMEOUT_S) as client,
+    ):
+        if delivery_step == "after":
+            assert list(map(len, client.put_links(links).version_ranges)) == [1000] * 4
+        else:
+            with pytest.raises(spantree.WriteError, match="outcome_unknown") as error:
+                client.put_links(links)
+            assert (error.value.stored_count, error.value.unknown_count) == (0, 2000)
+    tree = cluster.fetch_json(0)
+    assert tree["version"] == tree["link_count"] == {"before": 2000, "after": 4000}[delivery_step]
+
+
+def test_only_a_file_of_one_batch_stays_whole(cluster, tmp_path):
+    """The proxy refuses the first write until it is halved."""
+
+    def import_file(path, *flags):
+        body_sizes = []
+
+        def handle_request(target, forward):
+            if not target.startswith("/v1/updates"):
+                return forward()
+            body_sizes.append(len(forward.body))
+            return SIZE_REFUSAL if body_sizes[-1] == body_sizes[0] else forward()
+
+        with run_http_proxy(cluster.get_http_port(0), handle_request) as endpoint:
+            return run_import(cluster, path, endpoint, *flags)
+
+    whole_path = write_path_graph(tmp_path / "whole.csv", 100_000)
+    whole_path.write_text(whole_path.read_text() + "\n")
+    longer_path = write_path_graph(tmp_path / "longer.csv", 104_000)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        whole_result = executor.submit(import_file, whole_path)
+        rest_result = import_file(longer_path, "--skip-rows", "100000")
+    assert rest_result.returncode == 0, rest_result.stderr
+    assert whole_result.result().returncode == 1
+    assert cluster.fetch_json(0)["version"] == 4000
+
+
+def test_python_declares_names_only_for_a_request_that_has_one(cluster):
+    """A node reserves memory for two names per update of a request with names=true."""
+    targets = []
+
+    def handle_request(target, forward):
+        if target.startswith("/v1/updates"):
+            targets.append(target)
+        return forward()
+
+    with (
+        run_http_proxy(cluster.get_http_port(0), handle_request) as endpoint,
+        spantree.Client(endpoint, discover_nodes=False, timeout_s=TIMEOUT_S) as client,
+    ):
+        for site in 2, "2", "Aue", "007", "9" * 20:
+            client.apply_updates([spantree.Put(1, 1, site, 1)], literal_names=True)
+            assert str(client.get_link(1).link.site_b) == str(site)
+    declares_names = {target: "&names=true" in target for target in targets}
+    assert list(declares_names.values()) == [False, False, True, True, True]

@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Protocol
 from urllib.parse import urlencode
 
 from ._errors import LostVersionError, SizeRefusalError, SpantreeError
@@ -31,6 +31,14 @@ class Session:
     session_id: str
     next_sequence: int = 1
     last_version: int = 0
+
+
+class WriteRequest(Protocol):
+    parameters: str
+    body: bytes
+
+    def halve_rows(self, may_be_applied: bool) -> bool:
+        """Keeps the first half of the rows, or returns False if the request must stay whole."""
 
 
 class UnacknowledgedSessions:
@@ -133,45 +141,47 @@ class SessionPool:
         """Closes the sessions and connections that are not in use."""
         _release_resources(*self._resources)
 
-    def send_write(self, parameters: str, body: bytes, state: RetryState) -> range:
+    def send_write(self, request: WriteRequest, state: RetryState) -> range:
         """Returns the versions. Only outcome_unknown or LostVersionError may follow an effect."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)  # Its failure must not leak a taken session.
             session = self._take_session(state)
         is_new = session.next_sequence == 1
         try:
-            versions = self._send_updates(session, parameters, body, state)
+            versions = self._send_updates(session, request, state)
         except SpantreeError as error:
             if error.code != "session_expired" or is_new:
                 raise
-            return self.send_write(parameters, body, state)
+            return self.send_write(request, state)
         self._idle_sessions.add_item(session)
         return versions
 
     def send_write_in_session(
-        self, session: Session, parameters: str, body: bytes, state: RetryState
+        self, session: Session, request: WriteRequest, state: RetryState
     ) -> range:
-        """Like send_write. Only after a SizeRefusalError can a failed `session` be used again."""
+        """Like send_write. After a failure, `session` cannot be used again."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)
-        try:
-            return self._send_updates(session, parameters, body, state)
-        except SizeRefusalError:
-            # Every attempt has been refused, so other updates can have the same sequence.
-            self._unacknowledged.remove_session(session.session_id)
-            raise
+        return self._send_updates(session, request, state)
 
-    def _send_updates(
-        self, session: Session, parameters: str, body: bytes, state: RetryState
-    ) -> range:
-        position = f"session={session.session_id}&sequence={session.next_sequence}"
-        request = Request("POST", f"/v1/updates?{position}&{parameters}", body)
+    def _send_sequence(self, session: Session, request: WriteRequest, state: RetryState) -> range:
+        """A halved request keeps its sequence, so it and a delayed whole one never both apply."""
+        target = f"/v1/updates?session={session.session_id}&sequence={session.next_sequence}"
+        while True:
+            attempt = Request("POST", f"{target}&{request.parameters}", request.body)
+            try:
+                return self._transport.fetch_response(attempt, state, _parse_versions)
+            except SizeRefusalError:
+                if not request.halve_rows(may_be_applied := state.may_be_applied):
+                    raise
+            state.restart_timeout()
+            state.may_be_applied = may_be_applied
+
+    def _send_updates(self, session: Session, request: WriteRequest, state: RetryState) -> range:
         state.may_be_applied = False
-
         try:
             versions = self._unacknowledged.run_request(
-                session.session_id,
-                lambda: self._transport.fetch_response(request, state, _parse_versions),
+                session.session_id, lambda: self._send_sequence(session, request, state)
             )
         except LostVersionError:
             raise

@@ -2,16 +2,17 @@
 
 import functools
 import json
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from typing import Any
 from urllib.parse import quote
 
 from . import _model as model
-from ._errors import LostVersionError, SizeRefusalError, SpantreeError, WriteError
+from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader
-from ._sessions import Session, SessionPool, UnacknowledgedSessions
+from ._sessions import Session, SessionPool, UnacknowledgedSessions, WriteRequest
 from ._text_checks import NameCheck
 from ._transport import RetryState, Transport
 from ._updates import ROWS_PER_BATCH, EncodedUpdates, encode_updates_body, get_max_body_bytes
@@ -22,6 +23,8 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _MIN_DIVIDED_ROW_COUNT = 1000
 # Requests fail while the forest is rebuilt after a bulk run.
 _BULK_TIMEOUT_S = 600.0
+# A site of an encoded update that is a string, and not clearly an id.
+_POSSIBLE_NAME = re.compile(rb'"site_[ab]":"(?!(?:0|[1-9][0-9]{0,18})")')
 
 
 def check_unused_ids(link_ids: range, fetch_links: Callable[[dict[str, Any], bool], Any]) -> None:
@@ -34,6 +37,28 @@ def check_unused_ids(link_ids: range, fetch_links: Callable[[dict[str, Any], boo
                 f"numbering from first_link_id={link_ids.start} would replace the stored link "
                 f"{links[0]['link_id']}; pass another first_link_id, or replace=True"
             )
+
+
+class _RowRequest(WriteRequest):
+    """`encode_rows(count)` returns the body and the parameters for the next `count` rows."""
+
+    def __init__(
+        self, row_count: int, encode_rows: Callable[[int], tuple[bytes, str]], is_divisible: bool
+    ) -> None:
+        self.row_count = row_count
+        self.max_unknown_count = 0  # The most rows of an earlier form with an unknown outcome.
+        self.body, self.parameters = encode_rows(row_count)
+        self._encode_rows = encode_rows
+        self._is_divisible = is_divisible
+
+    def halve_rows(self, may_be_applied: bool) -> bool:
+        if not self._is_divisible or self.row_count < 2 * _MIN_DIVIDED_ROW_COUNT:
+            return False
+        if may_be_applied:
+            self.max_unknown_count = max(self.max_unknown_count, self.row_count)
+        self.row_count = (self.row_count + 1) // 2
+        self.body, self.parameters = self._encode_rows(self.row_count)
+        return True
 
 
 class Writer:
@@ -183,40 +208,41 @@ class Writer:
         rows_per_request = len(all_rows) if is_atomic else ROWS_PER_BATCH
         # A call with the rows of one request is atomic. A batch writer has chosen its rows itself.
         is_divisible = len(all_rows) > rows_per_request or version_ranges is not None
-        rows: list[str] = []
+        request: _RowRequest | None = None
         state = RetryState(timeout_s)
         pool = self._sessions.get_value()
-        send_write: Callable[[str, bytes, RetryState], range] = pool.send_write
+        send_write: Callable[[WriteRequest, RetryState], range] = pool.send_write
         if session:
             send_write = functools.partial(pool.send_write_in_session, session)
+
+        def encode_rows(row_count: int) -> tuple[bytes, str]:
+            end = stored_count + row_count
+            is_last = end == len(all_rows)
+            bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
+            body, parameters = self._encode_body(all_rows[stored_count:end], literal_names)
+            if is_last and offset is not None:
+                parameters += f"&offset={quote(offset, safe='')}"
+            return body, f"{parameters}&bulk={bulk_flag}"
+
         try:
             self._reader.check_version_gap()
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > rows_per_request:
                 self._validate_site_names(site_texts, literal_names)
-            offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
-            if offset_parameter and not all_rows:
-                send_write(f"bulk=false{offset_parameter}", encode_updates_body([]), state)
-            while rows := all_rows[stored_count : stored_count + rows_per_request]:
-                is_last = stored_count + len(rows) == len(all_rows)
-                bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
-                body, parameters = self._encode_body(rows, literal_names)
-                parameters += offset_parameter if is_last else ""
+            if offset is not None and not all_rows:
+                send_write(_RowRequest(0, encode_rows, is_divisible=False), state)
+            while row_count := min(rows_per_request, len(all_rows) - stored_count):
+                request = _RowRequest(row_count, encode_rows, is_divisible)
                 state.restart_timeout()
-                try:
-                    versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
-                except SizeRefusalError:
-                    if not is_divisible or len(rows) < 2 * _MIN_DIVIDED_ROW_COUNT:
-                        raise
-                    rows_per_request = (len(rows) + 1) // 2
-                    continue
-                result.version_ranges.append(versions)
+                result.version_ranges.append(send_write(request, state))
+                if request.row_count < row_count:
+                    rows_per_request = request.row_count
                 # A floor inside a bulk run would block other threads' reads until the run ends.
                 if is_bulk:
                     self._reader.record_staged_version(result.version)
                 else:
                     self._reader.raise_floor(result.version)
-                stored_count += len(rows)
+                stored_count += request.row_count
         except SpantreeError as error:
             if stored_count:
                 self._reader.record_version_gaps(result.version_ranges)
@@ -224,7 +250,9 @@ class Writer:
             is_unknown = error.code == "outcome_unknown" or (
                 isinstance(error, LostVersionError) and state.may_be_applied
             )
-            unknown_count = len(rows) if is_unknown else 0
+            unknown_count = (
+                max(request.row_count, request.max_unknown_count) if request and is_unknown else 0
+            )
             version = result.version if stored_count else 0
             raise self.make_error(error, stored_count, version, unknown_count) from None
         if not is_bulk:
@@ -235,6 +263,9 @@ class Writer:
         """Returns the body and the URL parameters that describe it."""
         body = encode_updates_body(rows)
         if len(body) <= get_max_body_bytes(len(rows)):
+            # With names=true, a node reserves memory for two names per update.
+            if not _POSSIBLE_NAME.search(body):
+                return body, "names=false"
             return (body, "names=true&literal_names=true" if literal_names else "names=true")
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]
