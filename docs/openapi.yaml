@@ -626,6 +626,10 @@ paths:
       summary: The names of all sites, or of those in a comma-separated list
       parameters:
         - {name: site_ids, in: query, schema: {type: string}}
+        - name: consistency
+          in: query
+          description: With local, only the names that this node knows, also in a partition
+          schema: {$ref: "#/components/schemas/Consistency"}
       responses:
         "200": {$ref: "#/components/responses/Sites"}
         default: {$ref: "#/components/responses/Error"}

@@ -193,6 +193,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-anonymous-connections-block-clients](bug-anonymous-connections-block-clients.md): Connections without a token could take all connections of a node
 - [bug-backup-and-restore-accept-mismatches](bug-backup-and-restore-accept-mismatches.md): `backup` and `restore` accepted two mismatches
 - [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
+- [bug-batches-not-halved](bug-batches-not-halved.md): Clients halved the wrong batches
 - [bug-blocked-exit-message](bug-blocked-exit-message.md): A node did not exit while standard error was blocked
 - [bug-btrfs-snapshot-is-no-copy](bug-btrfs-snapshot-is-no-copy.md): A node served an old version from a btrfs snapshot
 - [bug-bulk-backoff-lost-at-election](bug-bulk-backoff-lost-at-election.md): A new leader forgot the backoff between bulk runs
@@ -207,6 +208,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-checker-hides-bulk-status](bug-checker-hides-bulk-status.md): The history checker could not see a wrong 200 for a bulk request
 - [bug-checker-proxies-cause-timeouts](bug-checker-proxies-cause-timeouts.md): The history checker's proxies caused the timeouts that it reported
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
+- [bug-client-reads-are-local](bug-client-reads-are-local.md): The Python and C++ clients made reads local without being asked
 - [bug-clone-replaces-connector](bug-clone-replaces-connector.md): The connector of a physical clone replaced that of the original
 - [bug-close-notify-is-no-close](bug-close-notify-is-no-close.md): An abandoned write applied if its client had closed TLS by `close_notify`
 - [bug-closed-standard-input](bug-closed-standard-input.md): `import -` hung if its standard input was closed
@@ -364,6 +366,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-name-readers-depose-leader](bug-name-readers-depose-leader.md): Readers of all site names slowed writes and deposed the leader
 - [bug-named-job-skips-next-file](bug-named-job-skips-next-file.md): A job skipped rows that it had not stored
 - [bug-names-accepted-during-restore](bug-names-accepted-during-restore.md): Name requests bypassed the refusal during a restore
+- [bug-names-reveal-write-before-epoch](bug-names-reveal-write-before-epoch.md): Site names and refusals revealed writes before their epoch
 - [bug-names-stored-without-updates](bug-names-stored-without-updates.md): An interrupted write stored its names without its updates
 - [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
 - [bug-node-above-limit-proves-capacity](bug-node-above-limit-proves-capacity.md): A node above its memory limit counted as proven capacity
@@ -375,6 +378,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
 - [bug-open-source-hangs-at-exit](bug-open-source-hangs-at-exit.md): A Python program with an open source never exited
 - [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
+- [bug-ordinary-rows-refused](bug-ordinary-rows-refused.md): Two kinds of ordinary rows were refused
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
 - [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
 - [bug-padded-header-hides-row-names](bug-padded-header-hides-row-names.md): A header with trailing spaces disabled the check for row names
@@ -406,6 +410,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-leaked-locks](bug-python-leaked-locks.md): Ctrl-C deadlocked a batch writer on Python 3.14
 - [bug-python-leaks-sessions](bug-python-leaks-sessions.md): Python leaked a session for each write that could not close an abandoned one
 - [bug-python-mapping-disables-checks](bug-python-mapping-disables-checks.md): Python stored mixed currencies if the cost was mapped
+- [bug-python-names-need-majority](bug-python-names-need-majority.md): A large local read with names needed the log's majority
 - [bug-python-node-selection](bug-python-node-selection.md): The Python client failed although one of its endpoints could answer
 - [bug-python-order-waits-for-callbacks](bug-python-order-waits-for-callbacks.md): The Python client's write order depended on callbacks
 - [bug-python-read-after-forced-recovery](bug-python-read-after-forced-recovery.md): The default Python client did not notice that a forced recovery lost its write
@@ -452,7 +457,6 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-replaced-copy-keeps-sessions](bug-replaced-copy-keeps-sessions.md): A replaced connector kept the sessions of its copy
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reply-reveals-write-before-epoch](bug-reply-reveals-write-before-epoch.md): Replies revealed writes before their epoch, or made all reads wait
-- [bug-names-reveal-write-before-epoch](bug-names-reveal-write-before-epoch.md): Site names and refusals revealed writes before their epoch
 - [bug-repriced-boundary-defeats-index](bug-repriced-boundary-defeats-index.md): One repricing of a boundary made every search there read all links
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
 - [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start

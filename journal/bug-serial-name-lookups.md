@@ -12,4 +12,4 @@
 **Test.** `test_request_count_does_not_grow_with_the_names_while_a_majority_exists`.
 
 **Cost.** Without a majority, a command first waits for that timeout, and its lookups stay serial. Python uses the list only for a query batch above
-32 MiB, which therefore still needs the majority: the client cannot compute ids, and parts of a batch could be answered at different versions.
+32 MiB, which [needed the majority](bug-python-names-need-majority.md) until nodes listed their own copy.

@@ -116,9 +116,6 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
     const CLI::Option* consistency = command->get_option_no_throw("--consistency");
     if (consistency != nullptr && *consistency) {
       options.consistency = ParseConsistency(consistency->as<std::string>());
-    } else if (options.min_version) {
-      // No floor covers the writes of the user's earlier commands.
-      options.consistency = Consistency::kLinearizable;
     }
     ClientCommand client_command(std::move(options), flags->is_json);
     run_command(client_command);

@@ -36,8 +36,7 @@ struct ClientOptions {
   UpdateEncoding update_encoding = UpdateEncoding::kBinary;
   // The initial version floor.
   std::optional<Version> min_version;
-  // By default, reads are linearizable until there is a version floor, and then local.
-  std::optional<Consistency> consistency;
+  Consistency consistency = Consistency::kLinearizable;
   // All reads of the tree answer at this snapshot, whatever the floor is. Other reads are refused.
   std::optional<Version> at_version;
 

@@ -64,8 +64,7 @@ asio::awaitable<std::optional<Error>> Transport::VerifySender(const HttpResponse
 ReadOptions Transport::GetReadOptions() const {
   if (options_.at_version)
     return {.min_version = options_.min_version, .at_version = options_.at_version};
-  return {floor_,
-          options_.consistency.value_or(floor_ ? Consistency::kLocal : Consistency::kLinearizable)};
+  return {floor_, options_.consistency};
 }
 
 void Transport::RaiseVersionFloor(Version version) {

@@ -39,6 +39,7 @@ SitesRequest ParseSitesRequest(std::string_view body, bool is_dry_run, SiteNameC
 HandlerResult HandleGetSites(Connection& connection, Request& request) {
   wire::CatalogRequest call;
   wire::SiteIds& sites = *call.mutable_find_site_names();
+  sites.set_is_local(ParseReadOptions(request.target).consistency == Consistency::kLocal);
   const std::optional<std::string_view> site_ids = request.target.FindParameter("site_ids");
   // The log would take an empty list for a request of all names.
   if (site_ids && site_ids->empty()) co_return FormatSites("");

@@ -75,7 +75,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      Access::kWrite,
      HandleGuardLinkIds,
      {"session", "first_link_id"}},
-    {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
+    {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids", "consistency"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites, {"dry_run", "literal_names"}},
     {"GET",
      "/v1/tree/links",

@@ -96,17 +96,18 @@ TEST_F(ClientTest, PipelinedWritesApplyExactlyOnceInOrderThroughFaults) {
   EXPECT_TRUE(api.GetState().updates == updates);
 }
 
-TEST_F(ClientTest, InitialFloorSelectsLocalReadsByDefault) {
+TEST_F(ClientTest, ReadsWithAFloorAreLocalOnlyOnRequest) {
   const auto read_total = [&] {
-    GetValue(RunUntilComplete<QueryResults>(io_context, [&](auto callback) {
-      client->AnswerQueries({TotalQuery{}}, std::move(callback));
-    }));
-    return api.GetState().last_min_version;
+    // Only a linearizable read with min_version makes a second call.
+    api.FailCalls("AnswerQueries", wire::INVALID_ARGUMENT, /*success_count=*/1,
+                  /*failure_count=*/1);
+    return Read({TotalQuery{}});
   };
-  // A linearizable read with min_version would make a second call.
-  api.FailCalls("AnswerQueries", wire::INVALID_ARGUMENT, /*success_count=*/1, /*failure_count=*/1);
+  StartClient({.min_version = Version(0), .consistency = Consistency::kLocal});
+  EXPECT_TRUE(read_total());
+  EXPECT_EQ(api.GetState().last_min_version, Version(0));
   StartClient({.min_version = Version(0)});
-  EXPECT_EQ(read_total(), Version(0));
+  EXPECT_FALSE(read_total());
 }
 
 TEST_F(ClientTest, SourceWriterSendsOffsetsInOrder) {
@@ -248,8 +249,9 @@ TEST_F(ClientTest, CoalescedReadsGetTheirOwnResults) {
 }
 
 TEST_F(ClientTest, ReadsCarryTheVersionFloor) {
+  StartClient({.consistency = Consistency::kLocal});
   ASSERT_TRUE(Read({TotalQuery{}}));
-  EXPECT_EQ(api.GetState().last_min_version, std::nullopt);
+  EXPECT_EQ(api.GetState().last_min_version, Version(0));
   const Link link = MakeLink(1, 2, 3, "4");
   ASSERT_TRUE(Write({Update::MakePut(link)}));
   EXPECT_THAT(Read({InTreeQuery{link.id}, PathMaxQuery{link.site_a, link.site_b}})->results,

@@ -28,6 +28,21 @@ def test_commands_print_many_site_names_without_a_log_majority(start_cluster):
             assert len(set(re.findall(r"POP \d+", result.stdout))) == LINK_COUNT + 1
 
 
+def test_oversized_python_reads_with_names_need_no_majority(start_cluster, monkeypatch):
+    cluster = start_cluster(3)
+    sites = "a" * 200, "b" * 200
+    client = spantree.Client(cluster.endpoints[0], discover_nodes=False, timeout_s=20)
+    client.put_links([(1, *sites, 5)])
+    client.export_tree()  # The node now has both names.
+    for module in "_reader", "_link_stream", "_updates":
+        monkeypatch.setattr(f"spantree.{module}.MAX_BODY_BYTES", 300)
+    with cluster.pause_node(1), cluster.pause_node(2):
+        (answer,) = client.run_queries([spantree.PathMaxQuery(*sites)], consistency="local")
+        assert answer.link == (1, *sites, 5)
+        assert list(client.export_site_links(sites, consistency="local")) == [answer.link]
+        assert client.run_what_if([(2, *sites, 3)], consistency="local").after.total_cost == 3
+
+
 def test_request_count_does_not_grow_with_the_names_while_a_majority_exists(start_cluster):
     endpoint = start_cluster(1).endpoints[0]
     link_count = 30_000
@@ -66,7 +81,7 @@ def test_what_if_and_link_exports_are_local_only_on_request(start_cluster, tmp_p
             assert expected in result.stdout, result.stderr
         assert client.run_what_if(scenario, consistency="local").after.total_cost == 1
         assert len(list(client.export_site_links(["Aue"], consistency="local"))) == 2
-        assert len(list(client.export_graph(min_version=version))) == 2
+        assert len(list(client.export_graph(min_version=version, consistency="local"))) == 2
 
     check_local_reads()
     with cluster.pause_node(1), cluster.pause_node(2):

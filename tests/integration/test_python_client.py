@@ -180,7 +180,7 @@ def test_threads_write_exactly_once_and_watch_is_gapless_while_nodes_fail(start_
 
     cluster.kill_node(0)
     cluster.kill_node(1)
-    assert client.get_total(min_version=0).version == version
+    assert client.get_total(min_version=0, consistency="local").version == version
     floor_client = spantree.Client(cluster.endpoints, linearizable=False, min_version=version)
     assert floor_client.get_total().version == version
     with pytest.raises(spantree.WriteError, match="unavailable.*unknown_count=0"):

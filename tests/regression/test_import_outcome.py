@@ -149,3 +149,21 @@ def test_first_million_rows_of_a_pipe_are_validated_in_any_mode(cluster, mode_fl
     assert result.returncode == 1 and "no row was stored" in result.stderr
     cluster.put_link(0, 0)  # It ends a bulk run.
     assert cluster.fetch_json(0)["version"] == 1
+
+
+def test_atomic_file_is_applied_once_by_a_rerun_after_other_writes(cluster, path):
+    has_stored = threading.Event()
+
+    def lose_response(target, forward):
+        if not target.startswith("/v1/updates"):
+            return forward()
+        forward()
+        has_stored.set()
+        return None
+
+    with start_apply(cluster, lose_response, path):
+        assert has_stored.wait(TIMEOUT_S)
+    version = int(cluster.put_link(0, 99))
+    assert "pass --resume" in cluster.run_command("apply", "--atomic", path).stderr
+    assert cluster.run_command("apply", "--atomic", "--resume", path).returncode == 0
+    assert cluster.fetch_json(0)["version"] == version == 2

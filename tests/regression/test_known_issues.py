@@ -112,23 +112,3 @@ def test_weight_beside_an_unrecognized_cost_title_is_refused(single_node, tmp_pa
     (tmp_path / "graph.csv").write_text(f"from,to,{title},Weight\n5,6,3,40\n", encoding="utf-8")
     result = single_node.run_command("import", tmp_path / "graph.csv")
     check_promise(result.returncode != 0, "Weight was stored as the cost")
-
-
-@mark_known_issue("the client replaces the names by ids from the linearizable list of all names")
-def test_oversized_python_query_with_names_needs_no_majority(make_cluster, monkeypatch):
-    cluster = make_cluster(3, uses_proxy=False)
-    cluster.start_and_wait(cluster.members)
-    sites = "a" * 200, "b" * 200
-    with spantree.Client(cluster.get_endpoints([0])) as client:
-        version = client.put_links([(1, *sites, 5)]).version
-        client.export_tree(min_version=version, consistency="local")
-    cluster.kill_nodes([1, 2])
-    monkeypatch.setattr("spantree._reader.MAX_BODY_BYTES", 300)
-    with spantree.Client(cluster.get_endpoints([0]), timeout_s=1) as client:
-        try:
-            client.run_queries(
-                [spantree.PathMaxQuery(*sites)], min_version=version, consistency="local"
-            )
-        except spantree.SpantreeError as error:
-            assert error.code == "unavailable"
-            check_promise(False, f"the query failed: {error}")

@@ -1,4 +1,4 @@
-"""min_version selects a local read only in a client whose floor covers its own writes."""
+"""A read is local only on request, whatever its min_version is."""
 
 import pytest
 import spantree
@@ -24,9 +24,10 @@ def test_min_version_alone_gives_no_stale_answer(make_cluster):
     assert client.export_tree(consistency="local").version == 0
     with pytest.raises(ValueError, match="consistency 'stale'"):
         client.get_total(consistency="stale")
-    assert client.get_total(min_version=0).version == 0
+    assert client.get_total(min_version=0, consistency="local").version == 0
     for is_linearizable in True, False:
-        for floor, consistency in (0, "linearizable"), (1, None):
+        cases = [(0, "linearizable"), (1, None), (1, "local")]
+        for floor, consistency in cases + [(0, None)] * is_linearizable:
             client = spantree.Client(
                 endpoint,
                 discover_nodes=False,
@@ -58,4 +59,4 @@ def test_python_falls_back_to_a_local_read_while_the_discovered_nodes_are_silent
         with pytest.raises(spantree.SpantreeError):
             client.get_total()
         assert cluster.send_request(live_node, target)[0] == 200
-        assert client.get_total(min_version=version).version == version
+        assert client.get_total(min_version=version, consistency="local").version == version

@@ -49,7 +49,6 @@ class Client(TreeReads):
 
     A read's answer is at its `min_version` or later, and at the version floor or later. With
     consistency="local" one replica answers, also in a partition, and may omit others' writes.
-    That is the default for a read with `min_version`.
 
     Args:
         endpoints: URLs of nodes, as a sequence or comma-separated. Default: $SPANTREE_ENDPOINTS,

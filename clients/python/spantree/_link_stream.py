@@ -16,7 +16,6 @@ from ._values import (
     decode_csv_links,
     encode_json,
     iterate_values,
-    replace_site_names,
 )
 
 _MAX_SITE_COUNT = 100_000
@@ -121,7 +120,7 @@ def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
 
     if len(body := encode_rows(rows)) <= MAX_BODY_BYTES:
         return body
-    return encode_rows(replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"]))
+    return reader.encode_with_site_ids(rows, encode_rows, MAX_BODY_BYTES)
 
 
 def _read_whole_lines(response: Any, stream_type: type[Stream]) -> Blocks:

@@ -293,13 +293,32 @@ class Reader:
     ) -> Any:
         return self.send_read(path, parameters, body, options, _parse_json_response)[1]
 
+    def encode_with_site_ids(
+        self,
+        rows: list[dict[str, Any]],
+        encode_rows: Callable[[list[dict[str, Any]]], bytes],
+        max_bytes: int,
+    ) -> bytes:
+        """For a body whose names exceed `max_bytes`. The names that one node knows may suffice."""
+        try:
+            sites = self.fetch_json("/v1/sites?consistency=local", may_be_stale=True)["sites"]
+        except SpantreeError as error:
+            if error.code != "invalid_argument":  # Release 0.2.0 lacks the parameter.
+                raise
+        else:
+            body = encode_rows(replace_site_names(rows, sites, is_complete=False))
+            if len(body) <= max_bytes:
+                return body
+        return encode_rows(replace_site_names(rows, self.fetch_json("/v1/sites")["sites"]))
+
     def run_queries(
         self, queries: list[EncodedQuery], options: ReadOptions = ReadOptions()
     ) -> list[model.QueryAnswer]:
-        body = encode_json({"queries": queries}).encode()
-        if len(body) > MAX_BODY_BYTES:
-            queries = replace_site_names(queries, self.fetch_json("/v1/sites")["sites"])
-            body = encode_json({"queries": queries}).encode()
+        def encode_rows(rows: list[EncodedQuery]) -> bytes:
+            return encode_json({"queries": rows}).encode()
+
+        if len(body := encode_rows(queries)) > MAX_BODY_BYTES:
+            body = self.encode_with_site_ids(queries, encode_rows, MAX_BODY_BYTES)
         response = self.read_json("/v1/queries", options, body, names=self.names_flag)
         return [
             _ANSWER_DECODERS[query["type"]](result)
@@ -310,10 +329,12 @@ class Reader:
         self, scenario: EncodedUpdates, literal_names: bool, options: ReadOptions
     ) -> model.WhatIf:
         body = encode_updates_body(scenario.objects)
-        if len(body) > get_max_body_bytes(len(scenario.objects)):
-            sites = self.fetch_json("/v1/sites")["sites"]
-            updates = replace_site_names(json.loads(body)["updates"], sites)
-            body = encode_json({"updates": updates}).encode()
+        if len(body) > (max_bytes := get_max_body_bytes(len(scenario.objects))):
+            body = self.encode_with_site_ids(
+                json.loads(body)["updates"],
+                lambda rows: encode_json({"updates": rows}).encode(),
+                max_bytes,
+            )
         has_names = any(isinstance(decode_site(text), str) for text in scenario.site_texts)
         response = self.read_json(
             "/v1/what-if",
@@ -436,7 +457,7 @@ class Reader:
         if options.consistency is not None:
             is_local = options.consistency == "local"
         else:
-            is_local = (options.min_version if self._is_linearizable else floor) is not None
+            is_local = not self._is_linearizable and floor is not None
         while True:
             if is_local:
                 parameters["consistency"] = "local"

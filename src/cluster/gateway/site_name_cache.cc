@@ -29,7 +29,8 @@ void SiteNameCache::PrefetchNames(uint64_t byte_count) {
 void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback) {
   DropNamesAfterReset();
   wire::CatalogReply cached;
-  if (AppendSiteNames(names_, sites, *cached.mutable_site_names()))
+  if (sites.is_local() && sites.ids().empty()) cached.set_site_names(names_.lines());
+  if (AppendSiteNames(names_, sites, *cached.mutable_site_names()) || sites.is_local())
     return callback(std::move(cached));
   if (!sites.ids().empty() && sites.ids_size() <= kMaxIdsPerCall) {
     wire::CatalogRequest request;

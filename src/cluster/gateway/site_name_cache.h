@@ -16,7 +16,8 @@ class SiteNameCache {
   SiteNameCache(Runtime& runtime, LogClient& log, const Witness& witness)
       : runtime_(runtime), log_(log), witness_(witness) {}
 
-  // Linearizable. Without ids, it finds all names, or with a known_checksum their next page.
+  // Linearizable unless is_local is set. Without ids, it finds all names, or with a known_checksum
+  // their next page.
   void FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback);
   // Extends the copy to the `byte_count` of the leader's list, so that names resolve in a
   // partition.
