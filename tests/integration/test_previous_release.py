@@ -3,12 +3,11 @@
 import pytest
 from api_client import ApiClient
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY, run_command
+from previous_release import needs_previous_release
 from test_rolling_upgrade import create_client, run_verified_load, wait_for_checkpoints
 from verified_cluster import VerifiedCluster
 
-pytestmark = pytest.mark.skipif(
-    not PREVIOUS_RELEASE_BINARY.exists(), reason="`make build-previous-release` has not built it"
-)
+pytestmark = needs_previous_release
 
 
 def replace_binaries(cluster, node_ids, binary):

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from cluster_processes import BINARY, NEXT_RELEASE_BINARY, PREVIOUS_RELEASE_BINARY, run_command
 from fault_cluster import wait_for_result
+from previous_release import needs_previous_release
 
 VERSION = 7
 NEXT_VERSION = VERSION + 1
@@ -81,6 +82,7 @@ def test_node_with_a_hung_disk_serves_after_the_finalization(make_cluster, tmp_p
     )
 
 
+@needs_previous_release
 def test_refused_restore_leaves_the_cluster_usable(make_cluster, tmp_path):
     """The backup has the first protocol version, and the cluster one that the program lacks."""
     cluster = start_cluster(make_cluster, PREVIOUS_RELEASE_BINARY, 1)

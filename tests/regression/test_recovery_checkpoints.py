@@ -8,6 +8,7 @@ import pytest
 from cluster_processes import PREVIOUS_RELEASE_BINARY, run_command
 from fault_cluster import make_put, wait_for_result
 from known_issues import check_promise, mark_known_issue
+from previous_release import needs_previous_release
 from test_backup_commands import run_proxy, start_with_link
 
 LINK_COUNT = 50
@@ -131,13 +132,16 @@ def recover_log_without_delta(make_cluster, is_previous_release, restarts_leader
     return result.stdout
 
 
-@pytest.mark.parametrize("is_previous_release", [False, True])
+@pytest.mark.parametrize(
+    "is_previous_release", [False, pytest.param(True, marks=needs_previous_release)]
+)
 def test_recovery_keeps_a_write_whose_delta_the_log_lacks(make_cluster, is_previous_release):
     assert "Bonn" in recover_log_without_delta(make_cluster, is_previous_release)
 
 
 # It passes if a later entry has recorded the write's commit before the member stops.
 @mark_known_issue("no file records which entries an election has kept", is_strict=False)
+@needs_previous_release
 def test_recovery_keeps_site_names_that_a_later_leader_has_committed(make_cluster):
     links = recover_log_without_delta(make_cluster, is_previous_release=True, restarts_leader=True)
     check_promise("Bonn" in links, "the site name is lost, although the surviving log has it")

@@ -5,6 +5,7 @@ import signal
 import pytest
 from cluster_processes import PREVIOUS_RELEASE_BINARY
 from fault_cluster import make_put, wait_for_result
+from previous_release import needs_previous_release
 from test_recovery_checkpoints import FLAGS, LINK_COUNT, write_links_and_wait_for_truncation
 
 
@@ -30,6 +31,7 @@ def test_restore_into_a_recovered_cluster_is_refused(make_cluster, tmp_path, is_
 
 
 @pytest.mark.parametrize("link_count", [2, 3])
+@needs_previous_release
 def test_previous_release_refuses_the_restore_too(make_cluster, tmp_path, link_count):
     """With one write of `link_count` links, that is also the version of the checkpoints."""
     cluster = make_cluster(1, FLAGS, uses_proxy=False)

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from fault_cluster import make_put, poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
+from previous_release import needs_previous_release
 
 LEADER = 0
 TRANSFER_TIMEOUT_S = 10  # Twice the time that either release needs on its own.
@@ -35,6 +36,7 @@ def starve_process(process):
 
 
 @mark_known_issue("each release measures what the other does not report", is_strict=False)
+@needs_previous_release
 def test_starved_coordinator_is_replaced_during_an_upgrade(make_cluster):
     cluster = make_cluster(4, uses_proxy=False)
     cluster.node_flags = {node: ["--role", "forest"] for node in cluster.members}

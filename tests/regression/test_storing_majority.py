@@ -6,6 +6,7 @@ import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from fault_cluster import TIMEOUT_S, make_put, poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
+from previous_release import needs_previous_release
 
 DEPOSIT_MESSAGE = "keeps its resume token"
 RESUMPTION_MESSAGE = "the log matches its resume token"
@@ -140,6 +141,7 @@ def test_members_are_admitted_beside_a_hung_read(make_cluster, node_count):
     assert not poll_until(lambda: count_step_downs(cluster) > step_down_count + 5, timeout_s=2)
 
 
+@needs_previous_release
 def test_leader_serves_reads_beside_a_hung_disk_of_the_previous_release(make_cluster, tmp_path):
     """That member answers pre-votes, so no recovery election can omit it."""
     cluster, leader, (hung_node, *other_nodes) = start_cluster(
@@ -250,6 +252,7 @@ def test_leader_reboots_on_slow_disks_while_a_member_is_down(make_cluster, tmp_p
 
 
 @pytest.mark.parametrize("reboots_previous_release", [False, True])
+@needs_previous_release
 def test_member_reboots_beside_the_previous_release(
     make_cluster, tmp_path, reboots_previous_release
 ):
@@ -266,7 +269,9 @@ def test_member_reboots_beside_the_previous_release(
     assert_accepts_writes(cluster, leader)
 
 
-@pytest.mark.parametrize("is_rolled_back", [False, True])
+@pytest.mark.parametrize(
+    "is_rolled_back", [False, pytest.param(True, marks=needs_previous_release)]
+)
 def test_member_that_missed_a_recovery_election_resumes(make_cluster, tmp_path, is_rolled_back):
     other_binary = PREVIOUS_RELEASE_BINARY if is_rolled_back else BINARY
     cluster, leader, (paused_node, *other_nodes) = start_cluster(

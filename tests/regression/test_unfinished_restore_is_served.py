@@ -7,13 +7,15 @@ import time
 import pytest
 from cluster_processes import PREVIOUS_RELEASE_BINARY
 from fault_cluster import wait_for_result
+from previous_release import needs_previous_release
 from test_backup_commands import is_update_request, run_proxy
 
 LINK_COUNT = 40_000  # A request of 30,000 links, and one of 10,000.
 
 
 @pytest.mark.parametrize(
-    ("is_damaged", "is_previous_release"), [(False, False), (True, False), (True, True)]
+    ("is_damaged", "is_previous_release"),
+    [(False, False), (True, False), pytest.param(True, True, marks=needs_previous_release)],
 )
 def test_unfinished_restore_stays_unreadable(
     make_cluster, tmp_path, is_damaged, is_previous_release
