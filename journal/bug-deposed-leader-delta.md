@@ -41,4 +41,4 @@ The header field that holds the commit index looked unused, but release 5f70cec 
 
 ## What remains
 
-If 0.2.0 has stored two foreign deltas in a row, the recovered tree is right, but the plan's certain version includes the first one's. The versions of a foreign delta are not listed as lost either, so a client that has read them from the successor gets no error.
+If 0.2.0 has stored two foreign deltas in a row, the recovered tree is right, but the plan's certain version includes the first one's. A client that has read those from the successor then gets no error. The versions of the last foreign delta [are listed as lost](bug-foreign-delta-versions-not-lost.md).

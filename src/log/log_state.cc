@@ -116,7 +116,13 @@ void LogState::RecordVersionGap(const LogHeader& header) {
   const uint64_t skipped_count = CountSkippedVersions(header);
   wire::LostVersions lost_versions = GetLostVersions(restore_);
   const Version last_visible_version = std::max(header.epoch_version, GetGapEnd(lost_versions));
-  AddLostVersions(lost_versions, header.epoch_version, last_visible_version + skipped_count);
+  // A recovery that distrusts the last delta starts its timeline at an earlier epoch.
+  const wire::Timeline& timeline = GetLastTimeline(history_);
+  const Version last_certain_version =
+      timeline.is_offline_recovery()
+          ? std::min(header.epoch_version, Version(timeline.base_epoch_version()))
+          : header.epoch_version;
+  AddLostVersions(lost_versions, last_certain_version, last_visible_version + skipped_count);
   *restore_.mutable_lost_versions() = std::move(lost_versions);
   session_table_.ShiftVersionsAfter(last_visible_version, skipped_count);
   catalog_.job_table().SkipVersions(skipped_count);

@@ -8,6 +8,9 @@ import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from fault_cluster import make_put, poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
+from previous_release import needs_previous_release
+
+pytestmark = needs_previous_release
 
 ROLES = ["log", "log", "log", "forest", "shard"]
 LOG_NODES, FOREST_NODE, SHARD_NODE = [0, 1, 2], 3, 4
@@ -152,6 +155,9 @@ def test_recovery_recomputes_tree_of_log_with_foreign_delta(make_cluster):
     link_ids = list_link_ids(cluster, "/v1/links")
     assert len(link_ids) == LAST_VERSION
     assert list_link_ids(cluster, "/v1/tree/links") == link_ids
+    # The successor has assigned LAST_VERSION to a write that this cluster lacks.
+    assert cluster.send_request(FOREST_NODE, f"/v1/tree?min_version={LAST_VERSION}")[0] == 410
+    assert cluster.fetch_json(FOREST_NODE, "/v1/tree?min_version=1")["link_count"] == LAST_VERSION
 
 
 @mark_known_issue("0.2.0 recomputes the forest only if the log's updates have been truncated")
