@@ -51,8 +51,8 @@ A gate always needs a majority of the established nodes and the silent removals.
 
 **Cost.** Such a cluster changes only a minority of its voters, and establishes no new node, until removed nodes confirm or an operator recovers it.
 The smallest case is a cluster of one node whose second node dies and is removed: its log then stays at two voters. So the node list has a `warning`
-from the removal on, and not only once a change waits. A node that has stored its removal but failed to confirm it exits at each later start,
-and so cannot end the wait.
+from the removal on, and not only once a change waits. A node that has stored its removal but failed to confirm it exited at each later start,
+and so could not end the wait, until [a later fix](bug-stored-removal-never-confirmed.md).
 
 **Tests.** `test_disks_of_removed_nodes_need_not_count_as_images`, `WitnessTableTest.RemainingHalfOfTheNodesIsNoMajority` and
 `test_removal_of_half_of_the_nodes_while_down_names_the_remedy`. `DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved` and

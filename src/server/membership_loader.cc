@@ -8,6 +8,7 @@
 #include "io/posix_file_system.h"
 #include "server/data_directory.h"
 #include "server/joining_api.h"
+#include "server/removal_confirmation.h"
 
 namespace spantree {
 namespace {
@@ -21,7 +22,13 @@ Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& h
                           const Task& on_wait) {
   const std::unique_ptr<FileSystem> file_system =
       OpenPosixFileSystem(options.data_directory / GetServiceName(ServiceKind::kGateway));
-  if (std::optional<Membership> stored = ReadMembership(*file_system)) return std::move(*stored);
+  if (std::optional<Membership> stored = ReadMembership(*file_system)) {
+    if (std::ranges::count(stored->placement.silent_removal_ids(), stored->node) > 0) {
+      file_system->SyncDirectory();  // A killed process may have left the rename unsynced.
+      RepeatRemovalConfirmation(std::move(options), *stored);
+    }
+    return std::move(*stored);
+  }
   // A new cluster would take this node's log and checkpoints for its own, under another node id.
   if (HasClusterData(options.data_directory)) {
     identity.set_cluster_evidence(fmt::format(

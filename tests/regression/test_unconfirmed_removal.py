@@ -1,6 +1,8 @@
 """A removed node counts toward the majority for a member change until its removal is stored."""
 
+import itertools
 import signal
+import socket
 
 import pytest
 from fault_cluster import poll_until, wait_for_result
@@ -70,6 +72,38 @@ def test_removal_of_half_of_the_nodes_while_down_names_the_remedy(make_cluster):
         lambda: "warning" not in cluster.fetch_json(0, "/v1/admin/nodes"),
         "node 1 has confirmed its removal",
     )
+
+
+def test_node_that_crashed_after_storing_its_removal_confirms_it_at_its_next_start(make_cluster):
+    cluster = make_cluster(4, uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "gateway"] for node in (1, 2, 3)}
+    cluster.start_and_wait(range(4))
+    table = cluster.wait_until_settled()
+    cluster.kill_nodes([1, 2])
+    result = cluster.run_command("nodes", "remove", "--wait", table[1]["id"], table[2]["id"])
+    assert "start the removed nodes" in result.stderr
+
+    # One of these crashes directly follows the rename that stores the removal.
+    for rename_count in itertools.count(1):
+        cluster.set_library_faults(1, KILL_AFTER_RENAME_COUNT=rename_count)
+        cluster.start_nodes([1])
+        exit_status = wait_for_result(cluster.list_exited_nodes, "node 1 exits")[1]
+        cluster.kill_nodes([1])
+        if exit_status != -signal.SIGKILL:
+            break
+
+    def is_removal_confirmed():
+        """Under load, one start can end before the leader has received its confirmation."""
+        cluster.start_nodes([1])
+        assert wait_for_result(cluster.list_exited_nodes, "node 1 exits") == {1: 3}
+        cluster.kill_nodes([1])
+        return "warning" not in cluster.fetch_json(0, "/v1/admin/nodes")
+
+    assert poll_until(is_removal_confirmed, 30)
+
+    # The exit status does not depend on the peer port.
+    with socket.create_server(("127.0.0.1", cluster.get_peer_port(1))):
+        assert is_removal_confirmed()
 
 
 @pytest.mark.parametrize("is_confirmed_before_election", [True, False])
