@@ -178,6 +178,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [test-changes](test-changes.md): Whether each changed fault test is as strict
 - [checking-member-changes](checking-member-changes.md): The history checker across member changes and old disks
 - [library-assumptions-network](library-assumptions-network.md): Asio, Beast and OpenSSL against their sources, and ThreadSanitizer
+- [open-leads](open-leads.md): Which suspected bugs were real
 
 ## Bugs
 
@@ -297,6 +298,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-force-overrides-live-majority](bug-force-overrides-live-majority.md): A forced recovery erased the writes of a running majority
 - [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
 - [bug-force-reuses-versions](bug-force-reuses-versions.md): One version named two graphs after a forced recovery
+- [bug-foreign-delta-versions-not-lost](bug-foreign-delta-versions-not-lost.md): A recovery did not list the versions of a foreign delta as lost
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-foreign-log-segment](bug-foreign-log-segment.md): The log accepted a segment of another member
 - [bug-foreign-slot-checkpoint](bug-foreign-slot-checkpoint.md): The checkpoint of another slot made the committed tree wrong
@@ -528,6 +530,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-source-blocks-repair](bug-slow-source-blocks-repair.md): A download stayed with a slow source although a fast one had the file
 - [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
 - [bug-small-nodes-and-default-requests](bug-small-nodes-and-default-requests.md): Five defects of nodes with too little memory
+- [bug-small-survivor-keeps-forest-role](bug-small-survivor-keeps-forest-role.md): A small survivor could not give up the forest role of a recovery
 - [bug-source-skips-refused-records](bug-source-skips-refused-records.md): A source writer continued after a call that had raised
 - [bug-source-write-overtakes-failed-write](bug-source-write-overtakes-failed-write.md): A failed write applied after the same client's later write to a source
 - [bug-space-delimiter-shifts-columns](bug-space-delimiter-shifts-columns.md): The detected space delimiter shifted columns
@@ -551,6 +554,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site
 - [bug-stored-name-too-long-in-nfc](bug-stored-name-too-long-in-nfc.md): A stored name that exceeds 255 bytes in NFC was refused in writes
+- [bug-stored-removal-never-confirmed](bug-stored-removal-never-confirmed.md): A node that had stored its removal could not confirm it later
 - [bug-superseded-import-advises-rerun](bug-superseded-import-advises-rerun.md): A superseded import advised a rerun that applied all rows again
 - [bug-swapped-table-loses-changes](bug-swapped-table-loses-changes.md): The connector dropped all changes of a table that was swapped back
 - [bug-synchronous-failover-keeps-link](bug-synchronous-failover-keeps-link.md): The connector stored a transaction that the synchronous standby lacked

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from cluster_processes import REPOSITORY, TIMEOUT_S, wait_until
+from known_issues import check_promise, mark_known_issue
 from postgres_processes import PostgresServer
 from replicated_table import ReplicatedTable
 from synced_table import INTEGER_TABLE, format_insert
@@ -548,6 +549,28 @@ def test_clone_at_another_address_needs_recopy_while_the_connector_is_stopped(sy
         assert sync.export_links().keys() == {"1"}
     finally:
         clone.stop()
+
+
+@mark_known_issue("such a clone has the same inputs as a promoted standby")
+def test_clone_at_the_same_address_does_not_replace_the_links(sync, tmp_path):
+    sync.flags["--tree-table"] = ""
+    sync.execute_sql(INTEGER_TABLE + format_insert(1, 50))
+    connector = sync.start_connector()
+    connector.wait_for_log("following")
+    connector.kill()
+    clone = PostgresServer(tmp_path / "clone", original=sync.server)
+    clone.execute_sql("DELETE FROM links WHERE link_id > 1")
+    clone.stop()
+    sync.server.stop()
+    # This stands for `localhost` on a cloned machine.
+    sync.server.directory = clone.directory
+    sync.server.start()
+    connector = sync.start_connector()
+    wait_until(
+        lambda: connector.process.poll() is not None or "following" in connector.read_log(),
+        "the connector follows the clone or has exited",
+    )
+    check_promise(len(sync.export_links()) == 50, connector.read_log())
 
 
 def test_cancelled_wait_for_the_standby_is_no_confirmation(replicated):

@@ -1,8 +1,9 @@
-"""A recovery that gives the forest to a survivor with too little memory."""
+"""A recovery that gives the forest or a slot to a survivor with too little memory."""
 
 from fault_cluster import wait_for_result
 from known_issues import check_promise, mark_known_issue
 from test_admission_limits import read_peak_mib
+from test_epoch_memory import Workload
 
 LINK_COUNT = 700_000  # Each has two sites of its own.
 LIMIT_MIB = 100
@@ -74,6 +75,27 @@ def test_self_loops_do_not_count_as_sites_in_a_recomputation(make_cluster, tmp_p
     assert cluster.send_request(0, "/v1/tree")[1].get("link_count") == 1
 
 
+def test_small_survivor_can_give_up_the_forest_role_beside_two_forest_nodes(make_cluster, tmp_path):
+    cluster = start_cluster_with_graph(make_cluster, tmp_path, checkpoint_interval_s=1)
+    wait_for_result(
+        lambda: cluster.fetch_json(SURVIVOR, "/v1/status")["truncated_version"] == LINK_COUNT,
+        "the log is truncated",
+    )
+    cluster.flags += ["--replacement-timeout", 4]
+    recover_with_small_survivor(cluster)
+    cluster.replace_disk(FOREST_NODE)
+    cluster.start_and_wait([FOREST_NODE, NEW_FOREST_NODE])
+
+    def set_role(roles, node):
+        return cluster.run_command("nodes", "set-role", roles, cluster.get_address(node))
+
+    wait_for_result(lambda: set_role("log", SURVIVOR).returncode == 0, "the role has changed")
+    cluster.wait_until_settled(range(4))
+    wait_for_result(lambda: cluster.fetch_json(SURVIVOR, "/v1/status")["healthy"], "it is healthy")
+    cluster.start_and_wait([SURVIVOR])
+    assert "1 nodes would remain for the role forest" in set_role("log", FOREST_NODE).stderr
+
+
 @mark_known_issue("the replay of the log checks no memory", is_strict=False)
 def test_small_survivor_replays_an_untruncated_log_within_its_limit(make_cluster, tmp_path):
     cluster = start_cluster_with_graph(make_cluster, tmp_path, checkpoint_interval_s=3600)
@@ -86,3 +108,26 @@ def test_small_survivor_replays_an_untruncated_log_within_its_limit(make_cluster
         lambda: has_exceeded_limit() or has_refused_or_answered(cluster), "the replay ends"
     )
     check_promise(not has_exceeded_limit(), f"the peak is {read_peak_mib(cluster, SURVIVOR)} MiB")
+
+
+@mark_known_issue("the replay of the log checks no memory", is_strict=False)
+def test_small_survivor_replays_a_slot_within_its_limit(make_cluster):
+    cluster = make_cluster(3, ["--checkpoint-interval", 3600], uses_proxy=False)
+    cluster.node_flags = {
+        SURVIVOR: ["--role", "log", "--memory-limit", "4GiB"],  # The plan selects the largest.
+        SHARD_NODE: ["--role", "shard", "--memory-limit", "1GiB"],
+        FOREST_NODE: FOREST_FLAGS,
+    }
+    cluster.start_and_wait(cluster.members)
+    Workload(cluster, seed=1, site_count=5_000).store_graph("random", 1_500_000)
+    cluster.kill_nodes(cluster.members)
+    cluster.node_flags[SURVIVOR][-1] = f"{LIMIT_MIB}MiB"
+    cluster.recover_nodes([SURVIVOR, FOREST_NODE], waits=False)
+
+    def has_ended_replay():
+        status, body = cluster.send_request(SURVIVOR, "/v1/links/1")
+        return status == 200 or "--memory-limit" in str(body)
+
+    wait_for_result(has_ended_replay, "the replay ends")
+    peak_mib = read_peak_mib(cluster, SURVIVOR)
+    check_promise(peak_mib <= LIMIT_MIB, f"{peak_mib=}")

@@ -1,13 +1,15 @@
 """The memory that a restore needs on a small node, and after an interruption."""
 
+import signal
 import subprocess
 import time
 from collections.abc import Iterable
 from pathlib import Path
 
-import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
 from fault_cluster import FaultCluster, wait_for_result
+from known_issues import check_promise, mark_known_issue
+from previous_release import needs_previous_release
 from test_admission_limits import read_peak_mib
 
 
@@ -64,7 +66,7 @@ def test_resumed_restore_uses_a_bulk_run(make_cluster, tmp_path) -> None:
     assert wait_for_forest_metrics(target)["bulk_epochs_total"] > run_count
 
 
-@pytest.mark.skipif(not PREVIOUS_RELEASE_BINARY.exists(), reason="release 0.2.0 is not built")
+@needs_previous_release
 def test_restore_that_the_previous_release_began_resumes(make_cluster, tmp_path) -> None:
     """That release also restores the links that the backup's log deletes."""
     source, target = (make_cluster(1, uses_proxy=False) for _ in range(2))
@@ -112,3 +114,53 @@ def test_restore_of_a_full_node_resumes_near_its_end(make_cluster, tmp_path) -> 
     result = target.run_command(*arguments)
     assert result.returncode == 0, result.stderr
     assert read_peak_mib(target) <= 300
+
+
+BATCH_SIZE = 5_000
+
+
+def send_csv(cluster: FaultCluster, body: str) -> bool:
+    headers = {"Content-Type": "text/csv"}
+    return cluster.send_request(0, "/v1/updates", body, headers=headers)[0] == 200
+
+
+def fill_with_disjoint_links(cluster: FaultCluster, link_count: int) -> int:
+    """Appends to the `link_count` stored links until puts stay refused. Returns the new count."""
+    refusal_count = 0
+    while refusal_count < 8:
+        link_ids = range(link_count, link_count + BATCH_SIZE)
+        rows = (f"{each},{2 * each},{2 * each + 1},{each % 997}\n" for each in link_ids)
+        if send_csv(cluster, "link_id,site_a,site_b,cost\n" + "".join(rows)):
+            link_count, refusal_count = link_count + BATCH_SIZE, 0
+        else:
+            refusal_count += 1
+            time.sleep(0.3)
+    return link_count
+
+
+@mark_known_issue("a short log is restored by ordinary epochs", is_strict=False)
+def test_backup_of_a_small_full_node_with_puts_in_its_log_fits(make_cluster, tmp_path) -> None:
+    flags = ["--memory-limit", "150MiB"]
+    source = make_cluster(1, [*flags, "--checkpoint-interval", 1], uses_proxy=False)
+    source.start_and_wait([0])
+    full_count = fill_with_disjoint_links(source, 0)
+    kept_count = full_count - 60_000
+    for first_id in range(kept_count, full_count, BATCH_SIZE):
+        rows = "".join(f"delete,{each}\n" for each in range(first_id, first_id + BATCH_SIZE))
+        wait_for_result(lambda: send_csv(source, "op,link_id\n" + rows), "the links are deleted")
+    version = source.fetch_json(0)["version"]
+    wait_for_result(
+        lambda: source.fetch_json(0, "/v1/status")["truncated_version"] == version,
+        "the log is truncated",
+    )
+    source.kill_processes([0], signal.SIGTERM)
+    source.flags = flags
+    source.start_and_wait([0])
+    fill_with_disjoint_links(source, kept_count)
+    result = source.run_command("backup", tmp_path / "backup")
+    assert result.returncode == 0, result.stderr
+
+    target = make_cluster(1, flags, uses_proxy=False)
+    target.start_and_wait([0])
+    result = target.run_command("restore", tmp_path / "backup", "--timeout", 6)
+    check_promise(result.returncode == 0, result.stderr)

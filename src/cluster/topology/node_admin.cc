@@ -10,14 +10,28 @@
 namespace spantree {
 namespace {
 
+// A recovery can give the forest role to a survivor that has too little memory for it.
+bool CannotHoldForest(const wire::Placement& placement, NodeId node, const ClusterHealth& health) {
+  const wire::ReplicaSet& forest = placement.forest();
+  const ReplicaCondition condition = health.get_condition({node, ServiceKind::kForest}, Slot());
+  return FindNode(placement, node)->has_fixed_roles() && !FindReplica(forest, node) &&
+         (condition.is_healthy || condition.is_stalled) &&
+         GetFreeBytesForForest(placement, node, condition) <
+             GetReplicaBytes(forest, ServiceKind::kForest, Slot(), health.get_condition);
+}
+
 std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
                                               const wire::Placement& next,
-                                              const HealthSource& get_health) {
+                                              const ClusterHealth& health) {
   for (const RoleName& role : kRoleNames) {
     for (const bool counts_failed_nodes : {true, false}) {
       const auto count_nodes = [&](const wire::Placement& placement) -> size_t {
         return std::ranges::count_if(FindNodes(placement, role.member), [&](NodeId node) {
-          return counts_failed_nodes || get_health(node) == NodeHealth::kHealthy;
+          if (role.member == &NodeRoles::forest && !GetRoles(*FindNode(next, node)).forest &&
+              CannotHoldForest(current, node, health)) {
+            return false;
+          }
+          return counts_failed_nodes || health.get_health(node) == NodeHealth::kHealthy;
         });
       };
       const size_t required_count = std::min(kReplicaCount, count_nodes(current));
@@ -137,7 +151,7 @@ Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
   }
   if (!changes_nodes) return next;
   PlanRoles(next, health);
-  std::optional<std::string> cause = CheckReplicaCounts(placement, next, health.get_health);
+  std::optional<std::string> cause = CheckReplicaCounts(placement, next, health);
   if (!cause) cause = CheckMemory(next, health);
   if (cause) return Error{wire::INVALID_ARGUMENT, *cause + "; add a node first"};
   if (CheckMemory(next, AssumeLargeLoadingReplicas(placement, health))) {

@@ -309,9 +309,13 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
     *(leaving_node == homes.end() ? homes.Add() : &*leaving_node) = node;
   }
   const auto leaving_node = find_leaving_node();
-  if (has_new_node || leaving_node == homes.end() ||
-      std::cmp_less_equal(homes.size(), kReplicaCount))
-    return;
+  if (has_new_node || leaving_node == homes.end()) return;
+  // In a smaller set no node takes over the position of a home that could not load its replica.
+  const size_t min_home_count =
+      FindReplica(forest, *leaving_node)
+          ? kReplicaCount
+          : std::min(kReplicaCount, FindNodes(placement, &NodeRoles::forest).size());
+  if (std::cmp_less_equal(homes.size(), min_home_count)) return;
   *leaving_node = *homes.rbegin();
   homes.RemoveLast();
 }
