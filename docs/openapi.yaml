@@ -941,7 +941,7 @@ paths:
   /healthz:
     get:
       operationId: checkReadiness
-      summary: Whether the cluster is available and this node has caught up since its start
+      summary: Whether the cluster is available or only awaits a restore, and this node has caught up since its start
       security: []
       responses:
         "200":
@@ -1460,13 +1460,21 @@ components:
             and if release 0.2.0 or an earlier one took or restored the backup.
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
-        available: {type: boolean, description: "A majority of the log can store entries, and a forest replica and every slot are serving"}
+        available: {type: boolean, description: "A majority of the log can store entries, a forest replica and every slot are serving, and no restore is incomplete"}
         outage_cause: {type: string, description: "Why the cluster is not available. Absent if it is."}
-        healthy: {type: boolean, description: "Every role has all its replicas, and they serve now"}
+        healthy:
+          type: boolean
+          description: >-
+            The cluster is available, and accepts writes. Every role has all its replicas, all of them serve,
+            and none is moving. No log is corrupt, and no other generation competes. If it is false,
+            `problems` has the cause. A refusal of puts alone is listed there, but leaves it true.
         version: {$ref: "#/components/schemas/Count"}
         visible_version: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
         truncated_version: {$ref: "#/components/schemas/Count"}
+        origin_version:
+          allOf: [{$ref: "#/components/schemas/Count"}]
+          description: The version to which the last restore or recovery has skipped, or 0
         protocol_version: {type: integer, description: The active one}
         problems: {type: array, items: {type: string}, description: For people; the wording may change}
         services:

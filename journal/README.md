@@ -230,6 +230,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-connector-retries-oversized-write](bug-connector-retries-oversized-write.md): The connector repeated a request that was too large for a node
 - [bug-connector-search-path](bug-connector-search-path.md): The connector could run other roles' code
 - [bug-console-after-forced-recovery](bug-console-after-forced-recovery.md): The console kept lost answers after a forced recovery
+- [bug-console-misleading-details](bug-console-misleading-details.md): The console hid costs on a phone, miscounted imports and restores, and ran unintended queries
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
 - [bug-constant-cost-ignores-separator](bug-constant-cost-ignores-separator.md): `--cost` ignored `--decimal-separator`
 - [bug-copied-local-cluster-stops-original](bug-copied-local-cluster-stops-original.md): A copy of a grown local cluster stopped its original
@@ -491,6 +492,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
 - [bug-rollback-after-interrupted-copy](bug-rollback-after-interrupted-copy.md): Release 0.2.0 misread the remains of an interrupted copy
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
+- [bug-repairable-damage-forces-checkpoints](bug-repairable-damage-forces-checkpoints.md): A leader demanded all checkpoints for damage that its peers could repair
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
 - [bug-scrub-misses-last-marker](bug-scrub-misses-last-marker.md): The scrub missed the last sync marker of a closed segment
 - [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one
@@ -550,6 +552,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
 - [bug-standby-ends-connector](bug-standby-ends-connector.md): A switchover ended a connector with a tree table
 - [bug-starved-node-keeps-jobs-until-finalization](bug-starved-node-keeps-jobs-until-finalization.md): A starved node kept its jobs until the upgrade was finalized
+- [bug-status-omits-refusals](bug-status-omits-refusals.md): The status was healthy and listed no problem while requests were refused
 - [bug-status-returns-lost-version](bug-status-returns-lost-version.md): `/healthz` and `/v1/status` returned a lost version
 - [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site

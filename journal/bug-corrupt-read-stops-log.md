@@ -32,10 +32,9 @@ An independent tester (a model) broke the first version of the fix twice:
 
 Repairing the single record from a peer was rejected without a trial: it needs a new message, and does nothing for a log of one member.
 
-**What remains.** A log of one member that restarts between the damage and the truncation still needs a recovery. A follower's damage is in
-its log and metrics, but not among the problems of `spantree status`.
+**What remains.** A log of one member that restarts between the damage and the truncation still needs a recovery.
 
-**Cost.** One extra checkpoint of every replica for each damage that a leader finds.
+**Cost.** One extra checkpoint of every replica for each damage that a leader finds and [cannot repair](bug-repairable-damage-forces-checkpoints.md).
 
 **Tests.** `test_corrupt_log.py`, `ScrubTest.OnlyLogMemberRewritesItsMetadata`, `OnlyLogMemberLeavesADeletedSegmentUnderWrites` and
 `LeaderYieldsIfItsFollowersNeedItsCorruptRecord`.

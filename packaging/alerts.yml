@@ -11,7 +11,7 @@ groups:
         expr: max by (job) (spantree_cluster_available) == 0
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "The forest or a slot has no serving replica, or the disks of a log majority are stalled."}
+        annotations: {summary: "The forest or a slot has no serving replica, the disks of a log majority are stalled, or a restore is incomplete."}
       - alert: SpantreeEpochsStalled
         # During a bulk import the version keeps rising without an epoch.
         expr: >-
@@ -39,7 +39,7 @@ groups:
         expr: max by (job) (spantree_cluster_healthy) == 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "A replica has neither recovered nor been replaced."}
+        annotations: {summary: "A replica is missing, a file is damaged or writes are refused; `spantree status` lists the cause."}
       - alert: SpantreeNodeDown
         expr: up{job=~"spantree.*"} == 0
         for: 2m
@@ -68,6 +68,11 @@ groups:
         expr: spantree_node_has_storage_failure == 1
         labels: {severity: warning}
         annotations: {summary: "A node cannot store its map or its history; check its disk."}
+      - alert: SpantreeLogCorrupt
+        expr: spantree_log_has_corrupt_file == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "A node has not repaired a corrupt file of its log; do not restart it."}
       - alert: SpantreeCertificateExpiring
         expr: spantree_node_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

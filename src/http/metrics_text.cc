@@ -173,7 +173,7 @@ void AddClusterMetrics(const ClusterStatus& status, MetricsWriter& writer) {
       "cluster_available",
       "1 if the log can store entries, and the forest and each slot have a serving replica.",
       status.is_available);
-  writer.AddSample("cluster_healthy", "1 if all replicas of all roles serve.", status.is_healthy);
+  writer.AddSample("cluster_healthy", "1 if the status is healthy.", status.is_healthy);
   writer.AddSample("cluster_version", "Version of the last stored update.",
                    bounds.last_version.value);
   writer.AddSample("cluster_pending_updates", "Stored updates that await their epoch.",

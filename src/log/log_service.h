@@ -30,6 +30,9 @@ struct LogStatus {
   bool is_quorum_stalled = false;     // On the leader: every majority has such a member.
   bool is_full = false;               // On the leader: writes get DISK_FULL.
   bool is_between_bulk_runs = false;  // On the leader: the next run awaits a truncation.
+  // On the leader: the errors that every write gets, as Sequencer::CheckStorage, and every put.
+  std::optional<Error> write_refusal;
+  std::optional<Error> put_refusal;
   uint64_t site_name_bytes = 0;
   uint64_t entry_header_bytes = 0;  // The memory that the entries take without their payloads.
   // On the leader: a majority has answered heartbeats that were sent after this time.

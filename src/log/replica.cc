@@ -150,6 +150,8 @@ LogStatus Replica::GetStatus() const {
     status.stalled_members = raft_.ListStalledMembers();
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
+    if (sequencer_) status.write_refusal = sequencer_->CheckStorage();
+    status.put_refusal = context_.put_refusal;
     status.needs_free_memory = sequencer_ && sequencer_->NeedsFreeMemory();
     status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
     status.majority_time = majority_time_;

@@ -42,6 +42,8 @@ class Sequencer {
   bool IsBetweenBulkRuns() const { return bulk_admission_.IsBetweenRuns(); }
   // A large request may fit once the nodes have released their free pages.
   bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < release_end_time_; }
+  // Returns the refusal that every new write or session gets now, if there is one.
+  std::optional<Error> CheckStorage() const;
   void SetLogRetained(bool is_retained) { bulk_admission_.SetLogRetained(is_retained); }
   void SetWriteRefusal(std::optional<Error> refusal) { write_refusal_ = std::move(refusal); }
   void SetOutageRefusal(std::optional<Error> refusal) { outage_refusal_ = std::move(refusal); }
@@ -96,7 +98,6 @@ class Sequencer {
   void AppendCommand(const wire::LogCommand& command);
   // The refusal reveals the outcome of the write that ends at `revealed_version`, if that is not 0.
   void RefuseFinally(const Caller& caller, const Error& error, Version revealed_version = {});
-  std::optional<Error> CheckStorage() const;
   void CreateSession(const Caller& caller);
   bool IsExpired(const Session& session) const;
   // Returns SESSION_EXPIRED unless `id` is open at the end of the log.

@@ -204,6 +204,12 @@ def test_interrupted_bulk_restore_serves_nothing_and_resumes(start_cluster, tmp_
     for request in (["/v1/tree?consistency=local&min_version=0"], ["/v1/updates", write]):
         response = send_request(target.endpoints[0], *request)
         assert response.status == 503 and "a restore is incomplete" in response.text
+    status = target.client.fetch_json("/v1/status")
+    assert not status["available"] and not status["healthy"]
+    assert any("a restore is incomplete" in problem for problem in status["problems"])
+    assert "spantree_cluster_available 0" in send_request(target.endpoints[0], "/metrics").text
+    # A load balancer must pass on the requests of the next command.
+    wait_until(lambda: send_request(target.endpoints[0], "/healthz").status == 200, "it is ready")
 
     target.run_json_command("restore", tmp_path / "backup")
     assert "applied the bulk run" in target.read_logs()

@@ -29,6 +29,7 @@ HEALTHY_SERIES = {
     "spantree_node_reserved_disk_bytes{}": "300000000x30",
     "spantree_shard_has_storage_failure{}": "0x30",
     "spantree_node_has_storage_failure{}": "0x30",
+    "spantree_log_has_corrupt_file{}": "0x27 1x2",
     "spantree_node_certificate_remaining_seconds{}": "3000000x30",
 }
 FAULTY_SERIES = {
@@ -43,6 +44,7 @@ FAULTY_SERIES = {
     "DiskLow": {"spantree_node_free_disk_bytes{}": "1000000000x30"},
     "CheckpointsFailing": {"spantree_shard_has_storage_failure{}": "1x30"},
     "NodeStateNotStored": {"spantree_node_has_storage_failure{}": "1x30"},
+    "LogCorrupt": {"spantree_log_has_corrupt_file{}": "1x30"},
     "CertificateExpiring": {"spantree_node_certificate_remaining_seconds{}": "2000000x30"},
 }
 

@@ -148,12 +148,16 @@ TEST(OneHistoryTest, MemberChangeWaitsForAMajorityOfAllNodes) {
   scenario.world().RunFor(20s);
   EXPECT_EQ(scenario.GetVoters(), voters);
   const auto names_nodes = HasSubstr("start the nodes 0, 4, 5, 6");
-  EXPECT_THAT(scenario.monitor().status().problems, ElementsAre(names_nodes));
+  EXPECT_THAT(scenario.monitor().status().problems,
+              ElementsAre(HasSubstr("unreachable: node 0 "), HasSubstr("not caught up: node 7 "),
+                          HasSubstr("adding or replacing members"), names_nodes));
   EXPECT_THAT(scenario.Administer({}, 1)->warning(), names_nodes);
   scenario.StartNodes({gateways[0]});
   scenario.WaitUntilVotersAre({1, 2, 3, 7, 8});
-  scenario.WaitUntil("no problem remains",
-                     [&] { return scenario.monitor().status().problems.empty(); });
+  scenario.WaitUntil("the stopped node is the only problem", [&] {
+    return testing::Value(scenario.monitor().status().problems,
+                          ElementsAre(HasSubstr("unreachable, and without replicas: node 0 ")));
+  });
 }
 
 TEST(OneHistoryTest, StatusNamesASupersededNode) {

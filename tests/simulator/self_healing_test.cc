@@ -128,7 +128,9 @@ TEST(SelfHealingTest, StatusAndErrorsNameALostSlot) {
   for (const NodeId node : {3, 4, 5}) scenario.GetMachine(node).CutPower();
   scenario.world().RunFor(5s);
   const auto names_slot = HasSubstr("slot 1 has no serving replica (node 3 is unreachable, node 4");
-  EXPECT_THAT(scenario.monitor().status().problems, ElementsAre(names_slot));
+  EXPECT_THAT(
+      scenario.monitor().status().problems,
+      ElementsAre(names_slot, HasSubstr("unreachable: node 3 (:3), node 4 (:4), node 5 (:5);")));
   Result<VersionRange> result = scenario.WriteOnce(0, scenario.generator().DrawUpdates());
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, names_slot);

@@ -119,10 +119,13 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
   if (health_ && !health_->wait_reason.empty()) reply.set_wait_reason(health_->wait_reason);
   reply.set_is_log_full(status.is_full);
-  reply.set_required_checkpoint_version(
-      std::max(status.is_between_bulk_runs ? bounds.last_version : required_checkpoint_version_,
-               status.corrupt_version.value_or(Version(0)))
-          .value);
+  Version checkpoint_version =
+      status.is_between_bulk_runs ? bounds.last_version : required_checkpoint_version_;
+  // A repair copies one log, which costs far less than a checkpoint of every replica.
+  if (status.corrupt_version && !CanRepairFromPeers()) {
+    checkpoint_version = std::max(checkpoint_version, *status.corrupt_version);
+  }
+  reply.set_required_checkpoint_version(checkpoint_version.value);
   reply.set_site_name_bytes(status.site_name_bytes);
   reply.set_link_count(link_count_);
   reply.set_min_slot_version(min_slot_version_.value);
@@ -141,7 +144,7 @@ wire::ReportReply ControlProtocol::HandleReports(NodeId sender, wire::ReportBatc
   }
   if (health_ && !health_->unserved_sets.empty() &&
       context_.now - available_time_ > kMinReportedUnavailability) {
-    reply.set_unavailability_cause(health_->problems.front());
+    reply.set_unavailability_cause(health_->problems.GetTexts(ProblemImpact::kOutage).front());
   }
   return reply;
 }
@@ -155,7 +158,7 @@ const HealthSummary& ControlProtocol::RefreshHealth() {
       context_.status.min_slot_version);
   const TimePoint now = context_.now;
   if (health_ && health_inputs_ == inputs && now - health_time_ < kMaxHealthAge) return *health_;
-  health_ = SummarizeHealth(context_, reports_);
+  health_ = SummarizeHealth(context_, reports_, log_contacts_);
   health_inputs_ = inputs;
   health_time_ = now;
   if (health_->unserved_sets.empty()) available_time_ = now;
@@ -360,19 +363,21 @@ void ControlProtocol::ApplyOutages() {
 
 // A member does not vote during its repair, so only one starts at a time, and only while a majority
 // remains without it.
-void ControlProtocol::SendRepairPermit() {
-  if (++repair_interval_count_ % kIntervalsPerRepairPermit != 0) return;
-  const LogStatus& status = context_.status;
+bool ControlProtocol::CanRepairFromPeers() const {
   const auto& voters = context_.members.voters();
   const auto is_active = std::bind_front(&ControlContext::IsActiveMember, &context_);
-  if (std::cmp_less(voters.size(), kReplicaCount) || !context_.members.target().empty() ||
-      !status.stalled_members.empty() || !std::ranges::all_of(voters, is_active)) {
-    return;
-  }
+  return std::cmp_greater_equal(voters.size(), kReplicaCount) &&
+         context_.members.target().empty() && context_.status.stalled_members.empty() &&
+         std::ranges::all_of(voters, is_active);
+}
+
+void ControlProtocol::SendRepairPermit() {
+  if (++repair_interval_count_ % kIntervalsPerRepairPermit != 0 || !CanRepairFromPeers()) return;
+  const auto& voters = context_.members.voters();
   const auto index =
       static_cast<int>(repair_interval_count_ / kIntervalsPerRepairPermit % voters.size());
   wire::Message message;
-  message.mutable_cluster()->mutable_repair_permit()->set_term(status.term);
+  message.mutable_cluster()->mutable_repair_permit()->set_term(context_.status.term);
   context_.AddAction(SendMessageAction{{voters[index], ServiceKind::kLog}, std::move(message)});
 }
 
@@ -387,7 +392,8 @@ ProbeTargets ControlProtocol::TakeProbeTargets() {
   }
   for (const auto& [address, state] : reports_.services()) {
     if (!reports_.IsReachable(state)) {
-      if (health_ && health_->is_healthy && health_->is_serving.contains(address)) health_.reset();
+      if (health_ && health_->problems.IsHealthy() && health_->is_serving.contains(address))
+        health_.reset();
     } else if (state.hub) {
       targets.hub_clients[*state.hub].insert(address.node);
     } else {
@@ -446,23 +452,22 @@ void ControlProtocol::HandleStatusRequest(const Caller& caller, const wire::Stat
                                           const wire::StatusReply::Service& own_status) {
   const HealthSummary& health = RefreshHealth();
   if (health.awaits_first_report) return;  // A later copy of the request is answered.
-  wire::Message reply;
-  wire::StatusReply& status = *reply.mutable_cluster()->mutable_status_reply() =
-      MakeStatusReply(context_, reports_, health, request, own_status);
+  ProblemList problems = health.problems;
   if (std::string problem = reconciler_.DescribeBlockedChange(reports_.placement());
       !problem.empty()) {
-    status.add_problems(std::move(problem));
+    problems.Add(ProblemImpact::kNone, std::move(problem));
   }
-  const auto holds_replica = [&](NodeId node) {
-    return IsLogMember(context_.members, node) ||
-           health.is_serving.contains({node, ServiceKind::kForest}) ||
-           health.is_serving.contains({node, ServiceKind::kShard});
-  };
-  if (context_.bounds.last_epoch_version < inherited_version_ || !probes ||
-      std::ranges::any_of(probes->silent_nodes(), holds_replica) ||
-      std::ranges::any_of(probes->unready_nodes(), holds_replica)) {
-    status.set_is_healthy(false);
+  if (context_.bounds.last_epoch_version < inherited_version_) {
+    problems.Add(
+        ProblemImpact::kDegradation,
+        fmt::format("reads wait for the epoch of version {}, which the previous leader may "
+                    "have acknowledged; this needs no action",
+                    inherited_version_));
   }
+  AddProbeProblems(context_, health, probes, problems);
+  wire::Message reply;
+  *reply.mutable_cluster()->mutable_status_reply() =
+      MakeStatusReply(context_, reports_, health, std::move(problems), request, own_status);
   context_.SendReply(caller, std::move(reply));
 }
 

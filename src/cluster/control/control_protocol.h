@@ -71,6 +71,7 @@ class ControlProtocol {
   void ExpireOutages();
   // Call it after each change of `outages_`.
   void ApplyOutages();
+  bool CanRepairFromPeers() const;
   void SendRepairPermit();
 
   ControlContext& context_;

@@ -156,7 +156,7 @@ void Controller::HandleStatusRequest(const Caller& caller, const wire::StatusReq
     });
   };
   if (request.skips_probes()) return answer(wire::HealthReply());
-  const bool is_healthy = protocol_.RefreshHealth().is_healthy;
+  const bool is_healthy = protocol_.RefreshHealth().problems.IsHealthy();
   PerformActions();
   if (!is_healthy) return answer(std::nullopt);
   prober_.RequestRound(answer);
@@ -200,6 +200,7 @@ void Controller::PublishOwnStatus() {
   const bool is_active = IsServiceActive(*node_context_.map.GetPlacement(), self);
   node_context_.status.SetServiceStatus(self, is_active ? status.state() : "", status.metrics());
   node_context_.status.SetEpochLag(log_status.epoch_lag);
+  node_context_.status.SetHasCorruptLog(log_status.has_corrupt_file);
 }
 
 }  // namespace spantree

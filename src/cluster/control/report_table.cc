@@ -52,6 +52,7 @@ void ReportTable::StartTerm(uint64_t term) {
   node_report_times_.clear();
   superseded_times_.clear();
   failed_gateways_.clear();
+  corrupt_log_nodes_.clear();
   unreserved_disk_bytes_.clear();
 }
 
@@ -108,6 +109,8 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
     if (service == ServiceKind::kGateway) {
       failed_gateways_.erase(report.node());
       if (report.has_storage_failure()) failed_gateways_.insert(report.node());
+      corrupt_log_nodes_.erase(report.node());
+      if (report.has_corrupt_log()) corrupt_log_nodes_.insert(report.node());
       if (report.free_disk_bytes() > 0) {
         unreserved_disk_bytes_[report.node()] = report.free_disk_bytes();
       }
@@ -173,12 +176,29 @@ std::vector<NodeId> ReportTable::ListSupersededNodes() const {
   return nodes;
 }
 
-std::vector<NodeId> ReportTable::ListNodesWithGatewayFailure() const {
-  std::vector<NodeId> nodes;
-  std::ranges::copy_if(failed_gateways_, std::back_inserter(nodes), [this](NodeId node) {
+std::vector<NodeId> ReportTable::FilterReachableNodes(const std::set<NodeId>& nodes) const {
+  std::vector<NodeId> reachable_nodes;
+  std::ranges::copy_if(nodes, std::back_inserter(reachable_nodes), [this](NodeId node) {
     return FindNode(*placement_, node) && IsNodeReachable({node, ServiceKind::kGateway});
   });
-  return nodes;
+  return reachable_nodes;
+}
+
+std::vector<NodeId> ReportTable::ListNodesWithGatewayFailure() const {
+  return FilterReachableNodes(failed_gateways_);
+}
+
+std::vector<NodeId> ReportTable::ListNodesWithCorruptLog() const {
+  return FilterReachableNodes(corrupt_log_nodes_);
+}
+
+std::vector<NodeId> ReportTable::ListNodesWithFullDisk() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, byte_count] : unreserved_disk_bytes_) {
+    // A gateway reports at least 1.
+    if (byte_count == 1) nodes.insert(node);
+  }
+  return FilterReachableNodes(nodes);
 }
 
 const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) const {

@@ -67,6 +67,10 @@ class ReportTable {
   std::vector<NodeId> ListSupersededNodes() const;
   // The reachable nodes whose gateway cannot store its files.
   std::vector<NodeId> ListNodesWithGatewayFailure() const;
+  // The reachable nodes that report a corrupt file in their log.
+  std::vector<NodeId> ListNodesWithCorruptLog() const;
+  // The reachable nodes that have no free space beyond the log's minimum and the next checkpoints.
+  std::vector<NodeId> ListNodesWithFullDisk() const;
   // Null unless the service's last report has this replica.
   const wire::ReplicaReport* FindReport(Address address, Slot slot) const;
   // The same, but also null if that report may predate this term or the placement: the service
@@ -105,6 +109,7 @@ class ReportTable {
 
  private:
   Duration GetReportTimeout() const;
+  std::vector<NodeId> FilterReachableNodes(const std::set<NodeId>& nodes) const;
   uint64_t SumEstimatedBytes(NodeId node) const;
 
   const ControlContext& context_;
@@ -120,6 +125,7 @@ class ReportTable {
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
   std::map<NodeId, TimePoint> superseded_times_;   // Of the last report that named each node.
   std::set<NodeId> failed_gateways_;               // Their last report has a storage failure.
+  std::set<NodeId> corrupt_log_nodes_;             // Their last report has a corrupt log.
   std::map<NodeId, uint64_t> unreserved_disk_bytes_;
 };
 

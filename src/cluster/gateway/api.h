@@ -55,9 +55,10 @@ struct SnapshotCall {
 struct ClusterStatus {
   NodeId leader = 0;
   std::optional<NodeId> coordinator;
-  // A majority of the log can store entries, and a forest replica and one of every slot serve.
+  // These two follow from the problems; see ProblemImpact.
   bool is_available = false;
-  bool is_healthy = false;  // Every role has all its replicas, and they are serving now.
+  bool is_healthy = false;
+  bool awaits_only_restore = false;  // As in wire::StatusReply.
   LogBounds bounds;
   std::vector<ServiceStatus> services;
   std::string outage_cause;           // Unless it is available.

@@ -22,6 +22,7 @@ ClusterStatus DecodeStatus(const wire::Message& message, const wire::Placement& 
   ClusterStatus status{.leader = reply.leader(),
                        .is_available = reply.is_available(),
                        .is_healthy = reply.is_healthy(),
+                       .awaits_only_restore = reply.awaits_only_restore(),
                        .bounds = DecodeStatusBounds(reply.bounds()),
                        .outage_cause = reply.outage_cause()};
   if (reply.has_coordinator()) status.coordinator = reply.coordinator();
@@ -81,6 +82,7 @@ void Gateway::HandleMessage(Address sender, wire::Message message) {
 
 void Gateway::FillReport(wire::ServiceReport& report) {
   membership_.store().FillReport(report);
+  report.set_has_corrupt_log(status_.HasCorruptLog());
   for (const NodeId peer : status_.ListSupersededPeers(runtime().GetTime())) {
     report.add_superseded_nodes(peer);
   }
@@ -298,7 +300,10 @@ void Gateway::CheckReadiness(Callback<Version> callback) {
   const auto check_status = [this, callback = std::move(callback)](bool is_log_started) {
     const auto get_readiness = [this,
                                 is_log_started](const ClusterStatus& status) -> Result<Version> {
-      if (!status.is_available) return Error{wire::UNAVAILABLE, status.outage_cause};
+      // A load balancer that dropped all nodes would keep the restore from completing.
+      if (!status.is_available && !status.awaits_only_restore) {
+        return Error{wire::UNAVAILABLE, status.outage_cause};
+      }
       if (const auto error = CheckCatchUp()) return *error;
       has_log_caught_up_ = has_log_caught_up_ || HasLogCaughtUp(status, is_log_started);
       if (has_log_caught_up_) return GetVisibleVersion(status.bounds);

@@ -52,6 +52,16 @@ void NodeStatusStore::SetEpochLag(const LatencyHistogram<>& epoch_lag) {
   epoch_lag_ = epoch_lag;
 }
 
+void NodeStatusStore::SetHasCorruptLog(bool has_corrupt_log) {
+  const std::lock_guard lock(mutex_);
+  has_corrupt_log_ = has_corrupt_log;
+}
+
+bool NodeStatusStore::HasCorruptLog() const {
+  const std::lock_guard lock(mutex_);
+  return has_corrupt_log_;
+}
+
 void NodeStatusStore::RecordSupersededPeer(NodeId peer, TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (peer < kFirstAliasId) superseded_peer_times_[peer] = now;

@@ -35,6 +35,9 @@ class NodeStatusStore {
   void SetServiceStatus(Address service, std::string state, const Metrics& metrics);
   void SetEpochLag(const LatencyHistogram<>& epoch_lag);
   NodeStatus GetStatus() const;
+  // As LogStatus::has_corrupt_file. The gateway reports it to the leader.
+  void SetHasCorruptLog(bool has_corrupt_log);
+  bool HasCorruptLog() const;
 
   // A forest or shard service catches up once per boot. Replicas that it gets later do not make its
   // node unready: after a failure all other nodes load one at the same time, and still serve.
@@ -72,6 +75,7 @@ class NodeStatusStore {
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
+  bool has_corrupt_log_ = false;
   std::map<ServiceKind, std::optional<std::string>> remaining_work_;
   std::map<ServiceKind, uint64_t> checkpoint_reserves_;
   std::string outages_;
