@@ -34,6 +34,9 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
       {"visible_version", GetVisibleVersion(status.bounds).value},
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
+      {"origin_version",
+       std::max(status.bounds.base_version, GetGapEnd(status.bounds.lost_versions.EncodeRanges()))
+           .value},
       {"protocol_version", options.protocol->active_version()},
       {"problems", json::value_from(problems)},
       {"services", std::move(services)}};

@@ -11,6 +11,7 @@ from api_client import open_connection, send_request
 from browser import Browser
 from cluster_processes import copy_as_disk_image, restore_disk_image, run_command, wait_until
 from graph_model import LINK_FIELDS
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.keys import Keys
 
 
@@ -71,8 +72,10 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     cluster.kill_node(2)
     browser.wait_for_text("#node-rows tr:first-child", "2\tunreachable")
     browser.wait_for_text("#health", "degraded")
+    browser.wait_for_text("#problems li", "unreachable: node 2")
     cluster.restart_node(2)
     browser.wait_for_text("#health", "healthy")
+    assert browser.read_texts("#problems li") == []
     cluster.kill_node(0)
     browser.wait_for_text("#status-error", "the node does not respond")
     browser.wait_for_text("#change-error", "Retrying")
@@ -109,6 +112,8 @@ def test_absent_link_or_site_is_reported_as_absent(start_cluster, browser):
             ("10", "30", "The sites are not connected."),
             ("10", "10", "Both are the same site."),
             ("10", "", "Enter two sites"),
+            ("10", "2o", '"2o" is neither a name of a site nor an id. An id is an integer'),
+            ("-20", "10", '"-20" is neither a name of a site nor an id'),
         ]:
             browser.enter_text("#site-a", site_a)
             browser.enter_text("#site-b", site_b)
@@ -132,10 +137,11 @@ def test_changes_are_listed_or_marked_as_omitted(start_cluster, browser):
     path.write_text("link_id,site_a,site_b,cost\n100,100,101,1\n101,101,102,1\n")
     cluster.run_json_command("import", path, "--bulk", "--batch-rows", 1)
     browser.wait_for_text("#change-rows tr", "from version 0 to 2 are omitted")
+    browser.wait_for_text("#change-summary", "The number of changes up to version 2 is unknown")
 
     for cost in (2, 1):
         put_links(cluster, *((index, index, index + 1, cost) for index in range(18)))
-    browser.wait_for_text("#change-summary", "18 entered, 0 left, 18 repriced")
+    browser.wait_for_text("#change-summary", "18 entered, 0 left, 18 repriced, without the omitted")
     expected = [f"38\trepriced\t{index}\t{index}\t{index + 1}\t2 → 1" for index in range(18)]
     assert browser.read_texts("#change-rows tr") == expected
 
@@ -215,6 +221,50 @@ def test_changes_stay_within_their_section_on_a_phone(start_cluster, browser):
     assert overflow_count == 0
 
 
+def test_costs_and_the_answer_of_a_tapped_row_are_visible_on_a_phone(start_cluster, browser):
+    cluster = start_cluster(1)
+    metrics = {"width": 390, "height": 760, "deviceScaleFactor": 1, "mobile": True}
+    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        open_console(browser, cluster)
+        for cost in ("1234567.25", "1234567890.1234567"):
+            rows = ((2**63 + index, 10**12 + index, 1, cost) for index in range(18))
+            put_links(cluster, *rows)
+        browser.wait_for_text("#change-summary", "18 repriced")
+        script = """return Array.from(document.querySelectorAll("html, .scrollable, td"))
+            .filter((element) => element.scrollWidth > element.clientWidth).length"""
+        assert browser.driver.execute_script(script) == 0
+        browser.click_element("#change-rows tr:last-child")
+        browser.wait_for_text("#answer", "is in the tree")
+        script = """const box = document.getElementById("answer").getBoundingClientRect();
+            return box.top > -1 && box.bottom < innerHeight + 1"""
+        assert browser.driver.execute_script(script)
+    finally:
+        browser.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_selecting_text_in_a_row_runs_no_query(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    put_links(cluster, (123456789, 10, 20, 1))
+    browser.wait_for_text("#change-rows", "123456789")
+    cell = browser.driver.find_element("css selector", "#change-rows td:nth-child(3)")
+    text_offset = 20 - cell.size["width"] // 2
+    for add_gesture in (
+        lambda actions: actions.click_and_hold().move_by_offset(40, 0).release(),
+        lambda actions: actions.double_click(),
+    ):
+        browser.driver.execute_script("getSelection().empty()")
+        add_gesture(
+            ActionChains(browser.driver).move_to_element_with_offset(cell, text_offset, 0)
+        ).perform()
+        # The page's shorter timer fires first.
+        script = """return new Promise((resolve) => setTimeout(resolve, 500)).then(() =>
+            [getSelection().toString(), document.getElementById("link-id").value])"""
+        selection, queried_id = browser.driver.execute_script(script)
+        assert "56" in selection and queried_id == ""
+
+
 def test_peak_does_not_flatten_a_rate_chart(start_cluster, browser):
     open_console(browser, start_cluster(1))
     script = """const [values] = arguments;
@@ -240,6 +290,7 @@ def test_site_names_are_accepted_and_stay_text(start_cluster, browser):
     cluster.client.fetch_json("/v1/updates?names=true", {"updates": [update]})
     browser.wait_for_text("#change-rows", "\t".join(names))
     browser.click_element("#change-rows tr")
+    browser.wait_for_text("#answer", "Link 1 is in the tree")
     for button in ("tolerance", "path-max", "path"):
         browser.click_element(f"button[value={button}]")
         browser.wait_for_text("#answer", "\t".join(names))
@@ -314,6 +365,7 @@ def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, br
     cluster.restart_node(0)
     put_links(cluster, (2, 20, 30, 70))
     browser.wait_for_text("#change-rows", "entered\t2\t20\t30\t70")
+    browser.wait_for_text("#total-cost", "3 sites")
     browser.enter_text("#link-id", "2\n")
     browser.wait_for_text("#answer", "Link 2 is in the tree")
     cluster.kill_node(0)
@@ -356,13 +408,14 @@ def test_first_import_has_an_update_rate(start_cluster, browser):
     assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) >= 10
 
 
-def test_restore_is_not_shown_as_an_update_rate(start_cluster, browser, tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--base-version", 5000]], ids=["clock", "small"])
+def test_restore_is_not_shown_as_an_update_rate(start_cluster, browser, tmp_path, flags):
     source, cluster = start_cluster(1), start_cluster(1)
     put_links(source, (1, 10, 20, 1))
     source.run_json_command("backup", tmp_path / "backup")
     open_console(browser, cluster)
     browser.wait_for_text("#update-rate .value", "0")
-    version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
+    version = cluster.run_json_command("restore", tmp_path / "backup", *flags)["version"]
     browser.wait_for_text("#cluster-summary", f"Version {version:,}")
     assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) < 10
 

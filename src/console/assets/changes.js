@@ -7,16 +7,23 @@ import {
 import { queryLink } from "./queries.js";
 
 const MAX_ROW_COUNT = 18;
+// A pointer that moves further between press and release selects text.
+const MAX_CLICK_DISTANCE_PX = 5;
+// A second click within this time selects a word.
+const DOUBLE_CLICK_INTERVAL_MS = 300;
 const TONES = { entered: "good", left: "bad", repriced: "accent", moved: "warning" };
 
 let feedVersion = null;
+// The end of the last range of versions whose changes were not retained, and so not counted.
+let skippedVersion = null;
 // Of links, since the page was opened. A moved link has both entered and left.
 const counts = { entered: 0, left: 0, repriced: 0 };
 // Newest first. Each is { version, kind, link, oldCost }, or { note } for omitted changes.
 let rows = [];
 let renderedRows = rows;
 let isPaused = false;
-let pressedLink = null;
+let press = null; // { link, event } while a row is pressed.
+let queryTimer;
 
 // A link that is both removed and added gets one row.
 function convertToRows({ version, removed, added }) {
@@ -39,7 +46,7 @@ function createChangeRow({ version, kind, link, oldCost, note }) {
   const badge = createBadge(kind, TONES[kind]);
   const row = createRow([formatDecimal(version), badge, ...getLinkCells(link)]);
   if (kind === "repriced") row.lastChild.prepend(`${formatDecimal(oldCost)} → `);
-  row.addEventListener("pointerdown", () => pressedLink = link);
+  row.addEventListener("pointerdown", (event) => press = { link, event });
   return row;
 }
 
@@ -69,7 +76,7 @@ function recordChange(change) {
 function skipToVersion(version) {
   const range = `${formatDecimal(feedVersion)} to ${formatDecimal(version)}`;
   prependRows([{ note: `Changes from version ${range} are omitted: they are not retained.` }]);
-  feedVersion = version;
+  feedVersion = skippedVersion = version;
 }
 
 // The watch is closed once it has caught up, because all tabs share six connections per node.
@@ -90,19 +97,42 @@ async function readNewChanges() {
   }
 }
 
-// Returns the numbers of links that have entered, left and been repriced since the page was opened.
-export async function refreshChanges() {
-  await readNewChanges().finally(renderRows);
+function describeCounts() {
   const parts = Object.entries(counts).map(([kind, count]) => `${formatDecimal(count)} ${kind}`);
-  getElement("change-summary").textContent = `${parts.join(", ")}. Click a row to query it.`;
-  return counts;
+  const advice = "Click a row to query it.";
+  if (skippedVersion === null) return `${parts.join(", ")}. ${advice}`;
+  if (Object.values(counts).every((count) => count === 0)) {
+    return `The number of changes up to version ${formatDecimal(skippedVersion)} is unknown.`;
+  }
+  return `${parts.join(", ")}, without the omitted versions. ${advice}`;
+}
+
+// Returns the numbers of links that have entered, left and been repriced since the page was opened,
+// and `hasSkipped`, which is true if this call has omitted versions.
+export async function refreshChanges() {
+  const previousSkippedVersion = skippedVersion;
+  await readNewChanges().finally(renderRows);
+  getElement("change-summary").textContent = describeCounts();
+  return { ...counts, hasSkipped: skippedVersion !== previousSkippedVersion };
 }
 
 // A click would be lost if the table were redrawn before the button is released. Scrolling by
 // touch ends with pointercancel.
-document.addEventListener("pointerdown", () => pressedLink = null, { capture: true });
-getElement("change-rows").addEventListener("pointerup", () => {
-  if (pressedLink) queryLink(pressedLink);
+document.addEventListener("pointerdown", () => {
+  press = null;
+  clearTimeout(queryTimer);
+}, { capture: true });
+getElement("change-rows").addEventListener("pointerup", (event) => {
+  if (!press || event.button !== 0) return;
+  const { link, event: start } = press;
+  const distance = Math.hypot(event.clientX - start.clientX, event.clientY - start.clientY);
+  if (event.pointerType !== "mouse") {
+    queryLink(link);
+  } else if (distance <= MAX_CLICK_DISTANCE_PX) {
+    queryTimer = setTimeout(() => {
+      if (getSelection().isCollapsed) queryLink(link);
+    }, DOUBLE_CLICK_INTERVAL_MS);
+  }
 });
 
 getElement("pause").addEventListener("click", ({ target }) => {

@@ -2,7 +2,7 @@
 import { fetchJson, sleep } from "./api.js";
 import { refreshChanges } from "./changes.js";
 import { Chart } from "./chart.js";
-import { formatCount, formatDecimal, getElement } from "./dom.js";
+import { createElement, formatCount, formatDecimal, getElement } from "./dom.js";
 import { markNodesUnknown, renderNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -12,8 +12,6 @@ const MAX_FRESH_POLL_MS = 2000;
 const NODE_POLL_INTERVAL_MS_PER_SERVICE = 5;
 // A recovery skips 4 million versions per second since the previous one.
 const MIN_VERSION_GAP = 1000000;
-// No cluster stores this many updates per second, so such a rate is the version jump of a restore.
-const MAX_UPDATE_RATE = 100000000;
 
 const costChart = new Chart("total-cost", { startsAtZero: false });
 const updateChart = new Chart("update-rate");
@@ -37,9 +35,17 @@ const measureSwapRate = createRateMeter();
 const measureRepriceRate = createRateMeter();
 let nextNodePollTime = 0;
 let previousTreeVersion = 0;
+let previousOriginVersion = 0;
 
 function setHealth(textContent, tone) {
   Object.assign(getElement("health"), { textContent, className: `badge ${tone}` });
+}
+
+// Keeps unchanged elements, and with them a selection of their text.
+function showProblems(problems) {
+  const list = getElement("problems");
+  if (list.textContent === problems.join("")) return;
+  list.replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
 }
 
 // A recovery keeps the cluster's id, but skips versions. The rates are then wrong, and the
@@ -76,6 +82,7 @@ function refreshNodes(status) {
 function markStatusStale(error) {
   if (error) setHealth(error.code ? "unavailable" : "unreachable", "bad");
   else setHealth("unknown", "warning");
+  showProblems([]);
   markNodesUnknown();
   nextNodePollTime = 0;
   updateChart.markStale();
@@ -88,12 +95,15 @@ async function refreshStatus() {
   if (status.healthy) setHealth("healthy", "good");
   else if (status.available) setHealth("degraded", "warning");
   else setHealth("unavailable", "bad");
+  showProblems(status.problems);
   getElement("cluster-summary").textContent =
     `Version ${formatDecimal(status.visible_version)} · served by node ${status.node}`;
 
   const growthRate = measureUpdateRate(status.version);
-  const updateRate = growthRate > MAX_UPDATE_RATE ? NaN : growthRate;
-  const lag = status.version - status.visible_version;
+  // The versions that a restore or a recovery skips are no updates.
+  const updateRate = status.origin_version === previousOriginVersion ? growthRate : NaN;
+  previousOriginVersion = status.origin_version;
+  const lag = status.version - Math.max(status.visible_version, status.origin_version);
   const duration = updateRate > 0 ? `, about ${Math.round(1000 * lag / updateRate)} ms` : "";
   lagChart.addSample(lag, `updates not yet visible${duration}`);
   const epochs = formatCount(measureEpochRate(status.epoch), "epoch");
@@ -102,10 +112,11 @@ async function refreshStatus() {
 }
 
 async function refreshChangeRate() {
-  const { entered, left, repriced } = await refreshChanges();
+  const { entered, left, repriced, hasSkipped } = await refreshChanges();
   const swapRate = measureSwapRate(entered + left);
   const repriceRate = formatDecimal(measureRepriceRate(repriced));
-  if (swapRate >= 0) changeChart.addSample(swapRate, `entered or left; ${repriceRate} repriced`);
+  if (hasSkipped) changeChart.markStale();
+  else if (swapRate >= 0) changeChart.addSample(swapRate, `entered or left; ${repriceRate} repriced`);
 }
 
 async function pollForever(refresh, bannerId, subject, markStale) {

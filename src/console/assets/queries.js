@@ -10,7 +10,8 @@ export function queryLink(link) {
   getElement("link-id").value = link.link_id;
   getElement("site-a").value = link.site_a;
   getElement("site-b").value = link.site_b;
-  runQuery("in-tree");
+  // In a narrow window, the answer is far above the row.
+  runQuery("in-tree").then(() => getElement("answer").scrollIntoView({ block: "nearest" }));
 }
 
 function getLinkId() {
@@ -47,6 +48,11 @@ async function explainEmptyPath(sites) {
 function explainUnknownName(error, sites) {
   const site = error.code === "invalid_argument" && sites[error.message.split(" ")[0]];
   if (!site) throw error;
+  if (/^[-+#]?\d/.test(site)) {
+    throw new Error(
+      `"${site}" is neither a name of a site nor an id. An id is an integer from 0 to 2^64 - 1, ` +
+      "without separators or leading zeros.");
+  }
   throw new Error(`No site has the name "${site}". Names are case-sensitive.`);
 }
 
