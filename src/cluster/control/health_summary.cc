@@ -58,6 +58,24 @@ std::string DescribeLostSet(const ReportTable& reports, const wire::ReplicaSet& 
       set.service == ServiceKind::kShard ? " with its data, or restore a backup" : "");
 }
 
+// Without `set`, some set has too few home nodes.
+std::string DescribeIncompleteSet(const wire::Placement& placement,
+                                  std::optional<ReplicaSetId> set) {
+  const std::string text = fmt::format("{} has too few replicas; if that lasts, ",
+                                       set ? DescribeSet(*set) : "the forest or a slot");
+  if (set) {
+    const wire::ReplicaSet& replicas = GetReplicaSet(placement, set->service, set->slot);
+    for (const NodeId node : replicas.home_nodes()) {
+      if (FindReplica(replicas, node)) continue;
+      return fmt::format(
+          "{}start node {} with enough memory and disk space for one, add a node, or take the role "
+          "from node {} with `spantree nodes set-role`",
+          text, node, node);
+    }
+  }
+  return text + "add a node, or give the nodes more memory or disk space";
+}
+
 // Requires IsChangingSlotCount(placement).
 std::string DescribeSlotCountChange(const wire::Placement& placement) {
   const bool has_switched = placement.next_slots().empty();
@@ -179,11 +197,7 @@ void CheckReplicaSets(const ControlContext& context, const ReportTable& reports,
     is_moving |= !health.is_serving.contains(address);
   }
   if (incomplete_set || !HasAllHomeNodes(reports.placement())) {
-    health.problems.Add(
-        kDegradation,
-        fmt::format("{} has too few replicas; if that lasts, add a node, or give the nodes more "
-                    "memory or disk space",
-                    incomplete_set ? DescribeSet(*incomplete_set) : "the forest or a slot"));
+    health.problems.Add(kDegradation, DescribeIncompleteSet(reports.placement(), incomplete_set));
   }
   if (is_moving) health.problems.Add(kDegradation, "replicas are moving; this needs no action");
 }
