@@ -399,6 +399,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-plan-refuses-log-without-delta](bug-plan-refuses-log-without-delta.md): A recovery refused a log that had every write, but not the last delta
 - [bug-planned-cluster-refuses-burst](bug-planned-cluster-refuses-burst.md): A cluster of the planned size refused the planned burst
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): A transfer of the leadership gave writes an unknown outcome
+- [bug-previous-release-finishes-recovery](bug-previous-release-finishes-recovery.md): Release 0.2.0 finished an interrupted recovery that it could not apply
 - [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others
 - [bug-proxy-json-error-not-retried](bug-proxy-json-error-not-retried.md): The commands took a proxy's JSON error for a node's
 - [bug-put-links-skips-lost-rows](bug-put-links-skips-lost-rows.md): `put_links` succeeded although a forced recovery had lost some of its rows

@@ -195,9 +195,8 @@ std::string EncodeSummary(const wire::DirectorySummary& summary) {
 }
 
 std::string EncodePlan(const wire::RecoveryPlan& plan) {
-  const bool has_new_fields = plan.has_catalog_version() || plan.rebuilds_forest();
   return EncodeLine(kPlanType, plan.SerializeAsString(),
-                    has_new_fields ? kCheckpointBaseFormatVersion : kFormatVersion);
+                    NeedsCurrentRelease(plan) ? kCheckpointBaseFormatVersion : kFormatVersion);
 }
 
 std::vector<wire::DirectorySummary> ReadSummaryFile(const std::filesystem::path& path) {

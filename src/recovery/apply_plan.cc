@@ -159,8 +159,15 @@ ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire:
     recovery.set_own_recovery_count(summary.log().history().first_release_recovery_count());
   if (plan.has_catalog_version() && node == plan.source_node())
     recovery.set_base_snapshot(CreateBaseSnapshot(directories.log, plan));
-  WriteCheckpoint(directories.gateway, kRecoveryFileName, {},
-                  [&](const BlockSink& sink) { sink(recovery.SerializeAsString()); });
+  WriteCheckpoint(directories.gateway, kRecoveryFileName, {}, [&](const BlockSink& sink) {
+    // Release 0.2.0 reads only the first block, and refuses to start if that has no plan.
+    if (NeedsCurrentRelease(plan)) {
+      wire::PendingRecovery without_plan;
+      without_plan.mutable_survivor()->set_node(node);
+      sink(without_plan.SerializeAsString());
+    }
+    sink(recovery.SerializeAsString());
+  });
   FinishRecovery(directories);
   return ApplyResult::kApplied;
 }
@@ -171,7 +178,9 @@ void FinishRecovery(const ServiceDirectories& directories) {
   const auto reader = CheckpointReader::Open(directories.gateway, kRecoveryFileName);
   if (!reader) return;
   wire::PendingRecovery recovery;
-  if (!recovery.ParseFromString(reader->ReadBlock().value_or("")) || !recovery.has_plan()) {
+  bool is_parsed = false;
+  while (const auto block = reader->ReadBlock()) is_parsed = recovery.ParseFromString(*block);
+  if (!is_parsed || !recovery.has_plan()) {
     throw CorruptionError(fmt::format("gateway/{} holds no recovery plan", kRecoveryFileName));
   }
   const wire::RecoveryPlan& plan = recovery.plan();

@@ -52,6 +52,11 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
 // True if an acknowledged write can be absent from every intact log of the survivors.
 bool HasLostLogMajority(const wire::RecoveryPlan& plan);
 
+// True if release 0.2.0 would ignore fields of `plan`, and so apply it wrongly.
+inline bool NeedsCurrentRelease(const wire::RecoveryPlan& plan) {
+  return plan.has_catalog_version() || plan.rebuilds_forest();
+}
+
 // Refuses a directory that `plan` does not list, or that has changed since its summary, unless it
 // is already of the plan's generation. `summary` is its current one.
 void CheckRecoveryPlan(const wire::DirectorySummary& summary, const wire::RecoveryPlan& plan);

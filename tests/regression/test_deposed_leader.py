@@ -1,12 +1,13 @@
 """A deposed leader is offered the delta of its successor's updates, which 0.2.0 stores."""
 
 import random
+import signal
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_processes import BINARY, PREVIOUS_RELEASE_BINARY
-from fault_cluster import make_put, poll_until, wait_for_result
+from fault_cluster import build_fault_library, make_put, poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
 from previous_release import needs_previous_release
 
@@ -158,6 +159,35 @@ def test_recovery_recomputes_tree_of_log_with_foreign_delta(make_cluster):
     # The successor has assigned LAST_VERSION to a write that this cluster lacks.
     assert cluster.send_request(FOREST_NODE, f"/v1/tree?min_version={LAST_VERSION}")[0] == 410
     assert cluster.fetch_json(FOREST_NODE, "/v1/tree?min_version=1")["link_count"] == LAST_VERSION
+
+
+def test_previous_release_does_not_finish_a_recovery_that_recomputes_tree(
+    make_cluster, tmp_path, monkeypatch
+):
+    cluster, leader = store_foreign_delta_with_previous_release(make_cluster)
+    survivors = [leader, FOREST_NODE, SHARD_NODE]
+    for result in (cluster.plan_recovery(survivors), *map(cluster.apply_plan, survivors[1:])):
+        assert result.returncode == 0, result.stderr
+    pending_path = cluster.get_data_directory(leader) / "gateway/recovery"
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(build_fault_library(tmp_path)))
+        rename_count = 0
+        while not pending_path.exists():
+            rename_count += 1
+            patch.setenv("KILL_AFTER_RENAME_COUNT", str(rename_count))
+            assert cluster.apply_plan(leader).returncode == -signal.SIGKILL
+
+    cluster.start_nodes([leader])
+    wait_for_result(
+        lambda: cluster.list_exited_nodes() or not pending_path.exists(),
+        "release 0.2.0 has refused or finished the recovery",
+    )
+    assert cluster.list_exited_nodes() == {leader: 1}
+    cluster.kill_nodes([leader])
+    cluster.binary = str(BINARY)
+    cluster.start_and_wait(survivors)
+    cluster.put_link(FOREST_NODE, 1)
+    assert list_link_ids(cluster, "/v1/tree/links") == list_link_ids(cluster, "/v1/links")
 
 
 @mark_known_issue("0.2.0 recomputes the forest only if the log's updates have been truncated")
