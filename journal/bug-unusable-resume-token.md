@@ -113,6 +113,13 @@ Only a change of the assumptions helps:
 
 The four expected failures stay, as a failure that no design can prevent.
 
+An independent reviewer (a model) checked the argument, and found it sound. It uses one lost disk, which every log of three or more members tolerates. It also holds if L is cut off instead of paused.
+The reviewer noted its scope:
+
+- It needs safety to be independent of clocks, as the guarantees say. With a lease, L could accept B only during a fixed time after the stop, and B could wait that long before it serves with A. A slower reboot would then still wait.
+- It needs the two majorities to be the only nodes that answer. That is the case if all nodes are voters. In a larger cluster, a design could let a majority of the other nodes decide between the two futures while they run. That was not built.
+- It shows that one of the two futures must wait, not that the rule of 60 s chooses best.
+
 ## Tests
 
 `token_handover_test.cc`, `resume_token_test.cc`, `tests/regression/test_storing_majority.py` (also beside release 0.2.0), and the [liveness mode](liveness-simulation.md).

@@ -482,3 +482,49 @@ Stricter: `HubZoneLossTest` (380 ms instead of 500), `StarvedNodeTest`, the roll
 |---|---|
 | `test_large_reads_during_an_overload_stay_within_a_small_limit` | An expected failure that had passed in every run. The tester's highest peaks needed a paused node, which it lacks. |
 | `test_forest_node_with_a_path_catches_up_within_its_limit` | It runs only with `SPANTREE_LARGE_TESTS`, so not in CI. |
+
+## Review of the changes from 6b1cde3c to release 0.3.0
+
+An independent reviewer (a model), who wrote none of the code or tests, read every change to an existing test, harness and mutation, and the new tests.
+It compiled nothing. No fault test has a new limit or seed.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| Four tests of reads without a majority pass `consistency="local"` beside `min_version` | **An incompatibility, by [decision](bug-client-reads-are-local.md).** The old tests asserted the defaults that the clients of 0.2.0 document, which contradicted the README's promise. `test_min_version_alone_gives_no_stale_answer` now also requires the refusal, and the changelog has the step. |
+| `recovery_without_census` names `simulator_test` instead of `--old-disks` | The mutant is unchanged, but no random seed has to catch it any more. |
+| The tests of release 0.2.0 are skipped if it is not built | They failed in a shallow clone. A run without that program now passes with less coverage, so check the count of skipped tests. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `FormerSoleVoterListensForNodesThatKnowBetter` isolates the node for its first 700 ms | Stricter: the notice used to arrive before an election was possible. |
+| `MemberChangeWaitsForAMajorityOfAllNodes` and `StatusAndErrorsNameALostSlot` expect further problems | The lists are still exact. They now have the stopped nodes. |
+| The simulated operator looks back over all partly applied plans | It chooses the source log as the docs say, and no check changes. The test for one plan also runs with two. |
+| `unbound_delta` also disables the check of the read index | It removes more of the protection against the same defect, so the mutant is caught for its own reason. |
+| `test_write_visibility.py` waits for the stored version instead of the listed name | The name is no longer listed. The assertion is the same, and no longer an expected failure. Its three tests pass without effect in a run in which the leader refuses the write. |
+| The connector's tests of an image and of a restore without an offset | Stricter: no longer expected failures, and the link must be both listed and deleted. |
+| `test_link_keys_of_two_earlier_sources_get_different_ids` waits for the first link before it inserts the second | Two databases that record their keys at the same moment now end a connector. `test_site_key_that_another_database_records_concurrently_is_refused` forces that order. |
+| `test_oversized_python_query_with_names_needs_no_majority` is deleted | It was an expected failure. `test_oversized_python_reads_with_names_need_no_majority` asserts the answers of three kinds of read. |
+| `InitialFloorSelectsLocalReadsByDefault` becomes `ReadsWithAFloorAreLocalOnlyOnRequest` | It asserts both settings. |
+| Two console tests wait for one more text; helpers are extracted from two memory tests and the test of the clock offset | The same assertions |
+
+## Review of older changes that had none
+
+By the same reviewer, from the diffs and today's tests.
+
+| Change | Verdict |
+|---|---|
+| 0e004493: `ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull` becomes `...EndsWhenMemoryIsFull` | As strict. The four assertions are the same, including that the export continues before the memory is full, and 0.9 is the default threshold. "Only" no longer holds, and a second test covers the new cause. |
+| c6f4b557, f960154a: the port to seven voters | As strict, with the corrections of the [review of b07a6beb](#review-of-the-changes-from-5f70cec-to-b07a6beb), which covered these commits. One more assertion was loosened: `LogHasFiveMembersIfNoZoneGetsAMajorityOrOneGetsItAnyway` accepts five or more members. The next test has exact counts for three of its four layouts, and both assert the number of lost disks. |
+| a3b0b0e4, 9f23a8e4, f77f8e0c, 112d125b: the port to `spantree recover` | That review had only matched these tests by name. They are as strict: all 19 scenarios of `ForcedRecoveryTest` moved, the process tests that asserted a superseded history now assert the links of both generations, and seven marks of expected failures are gone. The new exemptions follow documented behavior, and apply only after a recovery: older sessions may expire, and a slot may have one replica until it has had two. The model of the force flag went with the flag; its successor was not read. |
+| `RandomPartitionTest` ran 11 chosen seeds, while 5209 and 5254 failed | **Restored.** The [system was fixed](bug-failover-takes-two-timeouts.md), the limit is still 450 ms, and both seeds and four more run in CI. The range of 1,000 seeds is `DISABLED_Full`. |
+| `HubZoneLossTest` allowed 500 ms instead of 380 | **Restored** to 380 ms, like `ZoneLossTest`, with the same fix. |
+| `--old-disks` pauses new writes behind a backlog of over 20 epochs | The old step was wrong: it demanded an acknowledgement within one call under any load, and the guarantees let overload delay it. The pause starts only after an unknown outcome behind such a backlog, and the write must still succeed. What the old step had found is real, though: overload causes unknown outcomes. That is a known issue, with `test_overload_causes_no_unknown_outcome`. |
+| Slot queries may get 503 after 1 s in a healthy period | Accepted: that is the documented timeout of the shard nodes. It is no longer limited only by minimum counts, since a run with over 10% exempt reads is inconclusive. Fewer such refusals still pass, and are only counted in the report. |
+| `LostLeaderTest` accepts a refusal within 425 ms of the fault | Accepted, as in its [second review](#second-review-of-the-checkers-own-changes). The first write must now get a definite refusal, which is stricter. |
+| `RoundPacerTest` allows 21 ms instead of 11 | Accepted: that limit is two syncs of 9 ms and three messages. `SteadyWritesWaitAtMostTenMillisecondsOnDefaultDisks` has 10 ms on the former disks. |
+| The test of shared labels waits 1 s | Accepted: sharing is an optimization, and the test still compares all links with and without it. |
+| Three clusters violated `fresh` at a load average of 148 | No test changed for this. That starvation caused it remains an inference. |
