@@ -59,8 +59,10 @@ const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
 
 // Names are stored before their links, so one fetch after the export's start has them all.
 const SiteNameTable& SiteNameClient::FetchExportedNames(std::vector<SiteId> ids) {
-  if (!fetches_names_ || ids.empty() || EnsureAllNames()) return fetched_names_;
-  return FetchNames(std::move(ids));
+  if (!fetches_names_ || ids.empty()) return fetched_names_;
+  // The list needs the log's majority, and on a full node the memory that the export holds.
+  has_fetched_all_ = has_fetched_all_ || TryFetchAllNames();
+  return has_fetched_all_ ? fetched_names_ : FetchNames(std::move(ids));
 }
 
 const SiteNameTable& SiteNameClient::FetchAllNames() { return FetchTarget("/v1/sites"); }
@@ -81,7 +83,8 @@ bool SiteNameClient::TryFetchAllNames() {
 }
 
 bool SiteNameClient::EnsureAllNames() {
-  if (command_.options().consistency != Consistency::kLocal) {
+  // The list needs the log's majority, which these reads do not.
+  if (command_.options().consistency != Consistency::kLocal && !command_.options().at_version) {
     FetchAllNamesOnce();
   } else if (!has_fetched_all_) {
     has_fetched_all_ = TryFetchAllNames();

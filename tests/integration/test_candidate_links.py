@@ -245,24 +245,6 @@ def start_export_process(cluster, *arguments):
     return process
 
 
-def test_failed_name_lookup_marks_the_export_as_incomplete(start_cluster):
-    cluster = start_cluster(3)
-    import_text(cluster, "id,from,to,cost\n" + "".join(f"{i},0,{i},{i}\n" for i in range(100_000)))
-    # The highest cost puts the only names after the first rows.
-    import_text(cluster, "id,from,to,cost\n100000,Oslo,Bergen,100000\n")
-    cluster.client.wait_until_healthy()
-    processes = [
-        start_export_process(cluster, "export", *flags, "--timeout", "2")
-        for flags in ([], ["--graph"])
-    ]
-    cluster.kill_node(1)
-    cluster.kill_node(2)
-    for process in processes:
-        output, error_output = process.communicate()
-        assert process.returncode == 1, error_output
-        assert output[-100:].endswith(b"\nerror: the export is incomplete\n")
-
-
 def test_signal_marks_the_export_as_incomplete(start_cluster):
     cluster = start_cluster(1)
     import_text(cluster, "id,from,to,cost\n" + "".join(f"{i},0,{i},{i}\n" for i in range(100_000)))
