@@ -507,6 +507,12 @@ paths:
       summary: Pin the current tree for reads with at_version
       parameters:
         - $ref: "#/components/parameters/Ttl"
+        - name: id_prefix
+          in: query
+          description: >-
+            The upper 40 bits of the snapshot_id. With a random value, a client can find and release the snapshots
+            of its attempts that got no response.
+          schema: {type: integer, format: int64, minimum: 0, maximum: 1099511627775}
       requestBody:
         content:
           application/json:

@@ -276,6 +276,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-errors-omit-full-log-disks](bug-errors-omit-full-log-disks.md): Errors did not name completely full log disks
 - [bug-errors-repeat-secrets](bug-errors-repeat-secrets.md): Error messages repeated tokens and passwords
 - [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
+- [bug-export-blocks-its-name-lookup](bug-export-blocks-its-name-lookup.md): On a full node, an export blocked its own lookup of site names
+- [bug-export-fails-in-rolling-restart](bug-export-fails-in-rolling-restart.md): Planned restarts and removals cut off exports
 - [bug-export-lacks-error-line](bug-export-lacks-error-line.md): A failed export command left a CSV that `import` accepted
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
@@ -351,6 +353,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
 - [bug-logged-urls-not-replaced](bug-logged-urls-not-replaced.md): A second change of the base port listed the previous URLs
 - [bug-lookups-block-member-change](bug-lookups-block-member-change.md): Frequent commands kept a dead log member from being replaced
+- [bug-lost-response-leaves-snapshot](bug-lost-response-leaves-snapshot.md): A repeated creation left a second snapshot
 - [bug-lost-transaction-links-return](bug-lost-transaction-links-return.md): Links of lost transactions survived a restore or a recovery of the cluster
 - [bug-lost-transactions-keep-links](bug-lost-transactions-keep-links.md): A copy kept the links of transactions that the database had lost
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
@@ -446,7 +449,9 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-recovery-reuses-future-versions](bug-recovery-reuses-future-versions.md): Two recoveries reused versions that were ahead of the clock
 - [bug-recreated-slot-skips-changes](bug-recreated-slot-skips-changes.md): A slot that was created after a failover made the connector skip changes
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
+- [bug-refused-snapshot-change-applied](bug-refused-snapshot-change-applied.md): A renewal or release of a snapshot got 503 and took effect
 - [bug-refused-votes-block-election](bug-refused-votes-block-election.md): With many sessions, a short loss of the majority left the log without a leader
+- [bug-release-ends-other-snapshot](bug-release-ends-other-snapshot.md): A release without an id ended another client's snapshot
 - [bug-remount-after-failed-sync](bug-remount-after-failed-sync.md): The remedy for a failed sync omitted the remount
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
 - [bug-removal-confirmations-lost](bug-removal-confirmations-lost.md): An election after a removal discarded its confirmations
@@ -534,6 +539,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
 - [bug-small-nodes-and-default-requests](bug-small-nodes-and-default-requests.md): Five defects of nodes with too little memory
 - [bug-small-survivor-keeps-forest-role](bug-small-survivor-keeps-forest-role.md): A small survivor could not give up the forest role of a recovery
+- [bug-snapshot-export-needs-majority](bug-snapshot-export-needs-majority.md): Commands needed the majority to export a snapshot with site names
+- [bug-snapshots-lost-in-node-replacement](bug-snapshots-lost-in-node-replacement.md): Replacing the forest nodes lost live snapshots
 - [bug-source-skips-refused-records](bug-source-skips-refused-records.md): A source writer continued after a call that had raised
 - [bug-source-write-overtakes-failed-write](bug-source-write-overtakes-failed-write.md): A failed write applied after the same client's later write to a source
 - [bug-space-delimiter-shifts-columns](bug-space-delimiter-shifts-columns.md): The detected space delimiter shifted columns

@@ -76,7 +76,7 @@ the forest has moved while the node was cut off. A record under faults had 72 su
 The proof costs a read index and one call per replica, only for a request that fails anyway. Its first form gave a 503 in a healthy cluster
 (`OldestSnapshotEndsBeforeAPutIsRefused`), so it now waits up to 350 ms for the node's map and for the replicas to agree.
 
-A snapshot that only former replicas hold counts as ended, although they still offer it to the new ones. A list has no proof, because it would then fail
+A snapshot that only former replicas hold counts as ended, so [they stay until it is copied](bug-snapshots-lost-in-node-replacement.md). A list has no proof, because it would then fail
 whenever one node is down and another has restarted.
 
 The tests are `TreeSnapshotTest.IsNotExpired*`, `ExpiresWhileOneReplicaIsDown` and `test_snapshot_in_partition.py`.

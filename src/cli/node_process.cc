@@ -11,6 +11,10 @@ namespace spantree {
 namespace {
 
 constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
+// With the other steps, the exit fits into the 30 s after which service managers send SIGKILL.
+constexpr Duration kStopHandOverTimeout = std::chrono::seconds(15);
+constexpr Duration kRemovalHandOverTimeout = std::chrono::minutes(10);
+constexpr Duration kHandOverPollInterval = std::chrono::milliseconds(10);
 
 [[noreturn]] void ExitWithMessage(int exit_status, std::string_view label, std::string_view text) {
   ScheduleExit(exit_status);
@@ -94,6 +98,21 @@ class NodeSignals {
   NodeCredentials& credentials_;
 };
 
+// A further stop signal ends the wait.
+void HandOverReads(NodeServer& server, NodeSignals& signals, Duration timeout) {
+  const Address address{server.GetNodeId(), ServiceKind::kGateway};
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  if (!server.HandOverReads()) return;
+  WriteLogLine(Severity::kInfo, address,
+               fmt::format("waiting up to {} s for exports and for the copies of snapshots",
+                           timeout / std::chrono::seconds(1)));
+  while (!signals.WaitForStopSignal(kHandOverPollInterval, address) &&
+         std::chrono::steady_clock::now() < deadline) {
+    if (!server.HandOverReads()) return;
+  }
+  WriteLogLine(Severity::kWarning, address, "exiting although an export or a copy is unfinished");
+}
+
 // Returns only if the node must join again.
 void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   const Address address{server.GetNodeId(), ServiceKind::kGateway};
@@ -110,6 +129,7 @@ void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   } while (!signal_number);
   server.PrepareForExit();
   if (signal_number == SIGTERM) {
+    HandOverReads(server, signals, kStopHandOverTimeout);
     if (server.HandOverLog()) WriteLogLine(Severity::kInfo, address, "handed over the log");
     server.AnnounceExit();
   }
@@ -120,6 +140,7 @@ void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   server.PrepareForExit();
   if (!server.HasProvisionalId()) {
     server.StoreEvidence();  // The next start must find the map that lacks this node.
+    HandOverReads(server, signals, kRemovalHandOverTimeout);
     ExitAfterRemoval(error);
   }
   WriteLogLine(Severity::kWarning, {server.GetNodeId(), ServiceKind::kGateway},

@@ -1,5 +1,6 @@
 // The methods of Client for snapshots and diffs.
 #include <boost/json/parse.hpp>
+#include <random>
 
 #include "client/client.h"
 #include "client/streams.h"
@@ -12,8 +13,8 @@ using boost::asio::awaitable;
 
 // A node waits this long for a replica that has to reach the version.
 constexpr Duration kReplicaAllowance = std::chrono::milliseconds(1500);
-// An attempt whose response is lost leaves a snapshot that nobody releases, so a creation asks for
-// no more than this and then renews.
+// A creation that fails may leave a snapshot that nobody releases, so it asks for no more than this
+// and then renews.
 constexpr std::chrono::seconds kMaxInitialTtl(30);
 
 template <class Value>
@@ -40,12 +41,43 @@ awaitable<Result<std::vector<SnapshotInfo>>> SendRelease(Transport& transport, V
   return CallSnapshots(transport, {"DELETE", std::move(target)}, ParseSnapshots);
 }
 
+// Releases the other snapshots with the id prefix of `created`. If that fails, they expire.
+awaitable<void> ReleaseDuplicates(Transport& transport, SnapshotInfo created) {
+  const HttpRequest request{"GET", "/v1/snapshots"};
+  const auto snapshots = co_await CallSnapshots(transport, request, ParseSnapshots);
+  if (!snapshots) co_return;
+  for (const SnapshotInfo& snapshot : *snapshots) {
+    if (snapshot.snapshot_id != created.snapshot_id &&
+        GetSnapshotIdPrefix(snapshot.snapshot_id) == GetSnapshotIdPrefix(created.snapshot_id)) {
+      co_await SendRelease(transport, snapshot.version, snapshot.snapshot_id);
+    }
+  }
+}
+
+// Each attempt whose response is lost may have created a snapshot too.
+awaitable<Result<SnapshotInfo>> PinCurrentTree(Transport& transport, std::chrono::seconds ttl) {
+  std::random_device random_device;
+  const uint64_t id_prefix =
+      std::uniform_int_distribution<uint64_t>(0, GetSnapshotIdPrefix(UINT64_MAX))(random_device);
+  const std::string target = fmt::format("/v1/snapshots?ttl_s={}", ttl.count());
+  HttpRequest request{"POST", fmt::format("{}&id_prefix={}", target, id_prefix)};
+  const uint64_t retry_count = transport.retry_count();
+  const Result<SnapshotInfo> snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+  // Release 0.2.0 does not know the parameter.
+  if (!snapshot && snapshot.error().code == wire::INVALID_ARGUMENT) {
+    request.target = target;
+    co_return co_await CallSnapshots(transport, request, ParseSnapshot);
+  }
+  if (snapshot && transport.retry_count() > retry_count)
+    co_await ReleaseDuplicates(transport, *snapshot);
+  co_return snapshot;
+}
+
 awaitable<Result<SnapshotInfo>> SendCreation(Transport& transport, std::chrono::seconds ttl) {
   // The node refuses an invalid ttl before it creates anything.
   const auto initial_ttl = ttl > kMaxSnapshotTtl ? ttl : std::min(ttl, kMaxInitialTtl);
-  const HttpRequest request{"POST", fmt::format("/v1/snapshots?ttl_s={}", initial_ttl.count())};
   const Version floor = transport.version_floor().value_or(Version());
-  Result<SnapshotInfo> snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+  Result<SnapshotInfo> snapshot = co_await PinCurrentTree(transport, initial_ttl);
   // The current tree omits the rows of an open bulk run, which the floor may include.
   while (snapshot && snapshot->version < floor) {
     // If the release fails, the snapshot expires.
@@ -54,7 +86,7 @@ awaitable<Result<SnapshotInfo>> SendCreation(Transport& transport, std::chrono::
     const auto tree =
         co_await transport.SendWithRetries(read, transport.GetAttemptTimeout(0), nullptr);
     if (!tree) co_return tree.error();
-    snapshot = co_await CallSnapshots(transport, request, ParseSnapshot);
+    snapshot = co_await PinCurrentTree(transport, initial_ttl);
   }
   if (!snapshot) co_return snapshot;
   transport.RaiseVersionFloor(snapshot->version);

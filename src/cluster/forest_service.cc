@@ -286,6 +286,9 @@ void ForestService::FillReport(wire::ServiceReport& report) {
     checkpointer_->RecordProgress();
   wire::ReplicaReport& claim = *report.add_replicas();
   checkpointer_->FillClaim(claim);
+  if (const auto are_replicated =
+          published_view_.AreSnapshotsReplicated(placement().forest(), node()))
+    claim.set_are_snapshots_replicated(*are_replicated);
   if (refused_site_count_ > 0)
     claim.set_wait_reason(DescribeAbandonedRebuild(node(), runtime().GetMemoryLimitBytes()));
   if (!components_) return;

@@ -70,7 +70,8 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
     case ServiceKind::kShard:
       return std::make_unique<ShardService>(runtime, context_, *snapshot_orders_);
     case ServiceKind::kQuery:
-      return std::make_unique<QueryService>(runtime, context_, *published_view_, *snapshot_orders_);
+      return std::make_unique<QueryService>(runtime, context_, *published_view_, *snapshot_orders_,
+                                            query_service_);
     case ServiceKind::kGateway:
     case ServiceKind::kMonitor:
       break;
@@ -85,6 +86,10 @@ bool Node::StoreEvidence(uint64_t commit_index) const {
   membership_store_->StoreChanges();
   return membership_store_->GetStoredIndex() < commit_index ||
          membership_store_->HasUnstoredMap() || membership_store_->is_confirming_removal();
+}
+
+bool Node::HandOverReads() const {
+  return query_service_ != nullptr && query_service_->HandOverReads();
 }
 
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }

@@ -13,6 +13,7 @@ namespace spantree {
 class LogRoleStarter;
 class MembershipStore;
 class PublishedView;
+class QueryService;
 class SnapshotOrders;
 
 // Must outlive the services that it creates.
@@ -29,6 +30,8 @@ class Node {
   // Valid while the gateway service exists. Call its methods on the gateway's thread.
   Api& GetApi() const { return *api_; }
 
+  // As QueryService::HandOverReads. Call it on that service's thread.
+  bool HandOverReads() const;
   // Call it on the log's thread before an exit, until it returns false: this node then has no
   // successor, or does not lead and has redirected the requests that were in transit.
   bool TransferLeadership() const;
@@ -59,6 +62,7 @@ class Node {
   Api* api_ = nullptr;
   MembershipStore* membership_store_ = nullptr;
   LogRoleStarter* log_ = nullptr;
+  QueryService* query_service_ = nullptr;
 };
 
 }  // namespace spantree

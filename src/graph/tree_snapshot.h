@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "graph/change_kinds.h"
 
@@ -10,6 +11,21 @@ namespace spantree {
 
 inline constexpr std::chrono::seconds kDefaultSnapshotTtl(300);
 inline constexpr std::chrono::seconds kMaxSnapshotTtl(3600);
+
+// A client may choose the upper bits of a snapshot's id. It then recognizes the snapshots that its
+// attempts have created without a response.
+inline constexpr int kSnapshotIdPrefixBitCount = 40;
+
+inline uint64_t GetSnapshotIdPrefix(uint64_t snapshot_id) {
+  return snapshot_id >> (64 - kSnapshotIdPrefixBitCount);
+}
+
+// The id is never 0.
+inline uint64_t MakeSnapshotId(std::optional<uint64_t> prefix, uint64_t random_bits) {
+  if (!prefix) return random_bits | 1;
+  return (*prefix << (64 - kSnapshotIdPrefixBitCount)) |
+         (random_bits >> kSnapshotIdPrefixBitCount) | 1;
+}
 
 // Several snapshots can have one version, which is readable until the last of them ends.
 struct SnapshotInfo {

@@ -67,6 +67,8 @@ class HttpServer::Listener {
     return active_count;
   }
 
+  size_t CountStreams() const { return context_.counters.stream_count; }
+
  private:
   std::shared_ptr<ResourceGauges> GetClientGauges(const boost::asio::ip::address& address) {
     if (client_gauges_.size() >= 2 * context_.options.max_connections) {
@@ -163,5 +165,7 @@ HttpServer::~HttpServer() = default;
 uint16_t HttpServer::GetPort() const { return listener_->port(); }
 
 size_t HttpServer::Drain(Duration timeout) { return listener_->Drain(timeout); }
+
+size_t HttpServer::CountStreams() const { return listener_->CountStreams(); }
 
 }  // namespace spantree

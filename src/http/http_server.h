@@ -22,6 +22,8 @@ class HttpServer {
   // Stops accepting connections, refuses further requests with status 503 and ends the watches.
   // Waits up to `timeout` for the requests in progress, and returns the number that remain.
   size_t Drain(Duration timeout);
+  // The exports and watches in progress.
+  size_t CountStreams() const;
 
  private:
   class Listener;

@@ -53,7 +53,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      Access::kRead,
      HandleDiff,
      {"from_version", "consistency", "min_version", "at_version", "names"}},
-    {"POST", "/v1/snapshots", Access::kRead, HandleCreateSnapshot, {"ttl_s"}},
+    {"POST", "/v1/snapshots", Access::kRead, HandleCreateSnapshot, {"id_prefix", "ttl_s"}},
     {"GET", "/v1/snapshots", Access::kRead, HandleListSnapshots},
     {"POST",
      "/v1/snapshots/{version}/renew",

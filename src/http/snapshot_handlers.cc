@@ -18,6 +18,11 @@ SnapshotCall ParseCall(Action action, const Request& request) {
     call.snapshot_id = request.target.FindUnsigned<uint64_t>("snapshot_id");
     if (call.snapshot_id == 0) throw InputError("snapshot_id 0 is not the id of any snapshot");
   }
+  call.id_prefix = request.target.FindUnsigned<uint64_t>("id_prefix");
+  if (call.id_prefix > GetSnapshotIdPrefix(UINT64_MAX)) {
+    throw InputError(fmt::format("id_prefix {} has more than {} bits", *call.id_prefix,
+                                 kSnapshotIdPrefixBitCount));
+  }
   if (action != Action::kCreate && action != Action::kRenew) return call;
   if (const auto ttl =
           MergeParameter(request.target, "ttl_s", ParseSnapshotRequest(request.body))) {

@@ -242,6 +242,13 @@ NodeRoles NodeServer::GetCurrentRoles() const {
 
 void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }
 
+bool NodeServer::HandOverReads() {
+  std::future<bool> is_pending =
+      CallOnServiceThread(runtime_, ServiceKind::kQuery, [this] { return node_.HandOverReads(); });
+  return (is_pending.wait_for(kExitStepTimeout) == std::future_status::ready && is_pending.get()) ||
+         http_server_.CountStreams() > 0;
+}
+
 bool NodeServer::HandOverLog() {
   const auto transfer_leadership = [this] { return node_.TransferLeadership(); };
   const PollResult result =

@@ -40,6 +40,9 @@ class NodeServer {
   uint16_t GetHttpPort() const { return http_server_.GetPort(); }
   // Finishes the requests in progress, within a bounded time. The process may then exit.
   void PrepareForExit();
+  // Returns false once the exit would neither cut off an export nor end a snapshot. Blocks for a
+  // bounded time.
+  bool HandOverReads();
   // Spares the cluster an election timeout. Returns true if this node led the log and no longer
   // does.
   bool HandOverLog();

@@ -264,6 +264,7 @@ def test_snapshot_expires_unless_it_is_renewed(cluster):
         ("/v1/snapshots", '{"ttl_s": [5]}', "ttl_s"),
         ("/v1/snapshots", "ttl_s=5", "JSON"),
         ("/v1/snapshots?ttl_s=5", '{"ttl_s": 6}', "5 in the URL but 6 in the body"),
+        ("/v1/snapshots?id_prefix=1099511627776", "", "has more than 40 bits"),
         ("/v1/snapshots/x/renew", "", "version"),
         ("/v1/snapshots/1/renew?snapshot_id=0", "", "snapshot_id 0"),
         ("/v1/tree?at_version=-1", None, "at_version"),

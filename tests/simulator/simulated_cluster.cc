@@ -7,7 +7,7 @@ namespace spantree::sim {
 namespace {
 
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
-constexpr Duration kHandOverTimeout = std::chrono::seconds(9);  // Both steps of the server.
+constexpr Duration kHandOverTimeout = std::chrono::seconds(9);  // For all steps of the server.
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kCallPollInterval = std::chrono::milliseconds(500);
 // The Api promises "a few seconds", and a node's clock may run at half speed.
@@ -76,7 +76,8 @@ void SimulatedCluster::StopRemovedNodes() {
     if (is_listed) continue;
     exit_deadlines_.try_emplace(node, world_.GetTime() + kExitTimeout);
     GetMachine(node).Execute([this, node] {
-      if (!nodes_[node] || !nodes_[node]->StoreEvidence(0)) exit_deadlines_[node] = {};
+      if (!nodes_[node] || (!nodes_[node]->StoreEvidence(0) && !nodes_[node]->HandOverReads()))
+        exit_deadlines_[node] = {};
     });
     if (world_.GetTime() >= exit_deadlines_[node]) GetMachine(node).Crash();
   }
@@ -99,7 +100,8 @@ void SimulatedCluster::PollExit(NodeId node, uint64_t incarnation, Duration dead
   const auto is_pending = std::make_shared<bool>(true);
   machine.Execute([this, node, is_pending] {
     *is_pending =
-        nodes_[node] && (nodes_[node]->TransferLeadership() || nodes_[node]->HandOverToken());
+        nodes_[node] && (nodes_[node]->HandOverReads() || nodes_[node]->TransferLeadership() ||
+                         nodes_[node]->HandOverToken());
   });
   world_.Schedule(kExitPollInterval, [=, this] {
     PollExit(node, incarnation, *is_pending ? deadline : Duration(), on_exit);

@@ -1,6 +1,7 @@
 // Snapshots of the tree under faults, resizing and a lack of memory.
 #include <gmock/gmock.h>
 
+#include "cluster/member/published_view.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -79,6 +80,30 @@ class SnapshotScenario : public Scenario {
     }
   }
 
+  // One per version.
+  std::vector<Version> CreateSnapshots(size_t count) {
+    std::vector<Version> versions;
+    while (versions.size() < count) {
+      CommitUpdates({Update::MakePut({LinkId(1), SiteId(1), SiteId(2), Cost()})});
+      versions.push_back(CreateSnapshot().version);
+    }
+    return versions;
+  }
+  void RemoveNodes(const std::vector<NodeId>& nodes) {
+    wire::AdminRequest request;
+    request.set_action(wire::AdminRequest::REMOVE);
+    request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    ASSERT_TRUE(Administer(request));
+  }
+  void DropRequests(wire::TreeSnapshotRequest::Action action, NodeId except_node) {
+    cluster().SetMessageFilter([=](const Envelope& envelope) {
+      const auto& request = envelope.message.cluster().forest_request().tree_snapshot();
+      return request.action() == action && envelope.destination.node != except_node
+                 ? Verdict::kDrop
+                 : Verdict::kDeliver;
+    });
+  }
+
  private:
   template <class Value, class Method, class Argument>
   Result<Value> CallApi(NodeId node, Method method, Argument argument) {
@@ -149,6 +174,138 @@ TEST(TreeSnapshotTest, FollowsTheForestToOtherNodes) {
   scenario.WaitUntilSettled();
   scenario.WaitForReplicas(version, 3);
   EXPECT_EQ(scenario.CheckSnapshot(0, version), std::nullopt);
+}
+
+// The pages of a copy arrive only once the held messages are released.
+void HoldCopies(SnapshotScenario& scenario) {
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const bool is_copy = envelope.destination.service == ServiceKind::kQuery &&
+                         envelope.message.cluster().has_export_reply();
+    return is_copy ? Verdict::kHold : Verdict::kDeliver;
+  });
+}
+
+TEST(TreeSnapshotTest, FormerReplicasLeaveOnlyAfterTheNewOnesHaveAllSnapshots) {
+  SnapshotScenario scenario;
+  const std::vector<Version> versions = scenario.CreateSnapshots(40);
+  HoldCopies(scenario);
+  for (int count = 0; count < 3; ++count) scenario.AddNode(NodeRoles{.forest = true});
+  scenario.RemoveNodes({1, 2, 3});
+  scenario.world().RunFor(15s);
+  EXPECT_EQ(scenario.CheckSnapshot(0, versions.front()), std::nullopt);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.world().network().ReleaseHeldMessages();
+  scenario.WaitUntilSettled();
+  for (const NodeId node : {1, 2, 3}) scenario.GetMachine(node).CutPower();
+  for (const Version version : versions) {
+    ASSERT_EQ(scenario.CountReplicas(version), 3) << "version=" << version.value;
+    EXPECT_EQ(scenario.CheckSnapshot(0, version), std::nullopt);
+  }
+}
+
+// Moves, reprices, deletes and new sites, each of which changes few links of the tree.
+TEST(TreeSnapshotTest, CopiesOfCloseVersionsAreExactAndShareMemory) {
+  SnapshotScenario scenario;
+  constexpr uint64_t kSiteCount = 2000;
+  Random random(1);
+  const auto draw_link = [&](uint64_t link_id) {
+    return Link{LinkId(link_id), SiteId(random.DrawBetween(1, kSiteCount)),
+                SiteId(random.DrawBetween(1, kSiteCount)),
+                Cost::Parse(std::to_string(random.DrawBetween(1, 50)))};
+  };
+  std::vector<Update> updates;
+  for (uint64_t id = 1; id <= kSiteCount; ++id) updates.push_back(Update::MakePut(draw_link(id)));
+  std::vector<Version> versions;
+  while (versions.size() < 20) {
+    scenario.CommitUpdates(std::exchange(updates, {}));
+    versions.push_back(scenario.CreateSnapshot().version);
+    for (int count = 0; count < 3; ++count) {
+      updates.push_back(Update::MakePut(draw_link(random.DrawBetween(1, kSiteCount))));
+      updates.push_back(Update::MakeDelete(LinkId(random.DrawBetween(1, kSiteCount))));
+      updates.push_back(
+          Update::MakeReprice(LinkId(random.DrawBetween(1, kSiteCount)), draw_link(0).cost));
+    }
+  }
+  scenario.CommitUpdates(updates);
+  scenario.GetMachine(1).Crash();
+  scenario.GetMachine(1).Start();
+  for (const Version version : versions) scenario.WaitForReplicas(version, 3);
+  scenario.IsolateNode(1);
+  for (const Version version : versions)
+    EXPECT_EQ(scenario.CheckSnapshot(1, version), std::nullopt);
+
+  const auto compare_bases = [&](Node& node, const Callback<bool>& respond) {
+    const auto get_view = [&](Version version) {
+      return *node.published_view().GetSnapshot(version, TimePoint());
+    };
+    respond(get_view(versions.front())->SharesBaseWith(*get_view(versions.back())));
+  };
+  EXPECT_TRUE(*scenario.Await<bool>([&](const Callback<bool>& callback) {
+    scenario.cluster().Call<bool>(1, compare_bases, callback);
+  }));
+}
+
+TEST(TreeSnapshotTest, ReplicaThatCannotCopyDoesNotBlockARemoval) {
+  SnapshotScenario scenario;
+  scenario.CreateSnapshots(2);
+  HoldCopies(scenario);
+  for (int count = 0; count < 3; ++count) scenario.AddNode(NodeRoles{.forest = true});
+  scenario.RemoveNodes({1, 2, 3});
+  scenario.world().RunFor(60s);
+  EXPECT_EQ(scenario.WaitUntilSettled().entries_size(), 5);
+}
+
+TEST(TreeSnapshotTest, SurvivesARollingRestartThatWaitsOnlyForHealth) {
+  SnapshotScenario scenario;
+  const std::vector<Version> versions = scenario.CreateSnapshots(100);
+  for (const NodeId node : {1, 2, 3}) {
+    scenario.cluster().StopNode(node, [&] { scenario.GetMachine(node).Crash(); });
+    scenario.WaitUntil("the node exits", [&] { return !scenario.GetMachine(node).IsUp(); });
+    scenario.GetMachine(node).Start();
+    scenario.WaitUntilHealthy();
+  }
+  for (const Version version : versions)
+    ASSERT_EQ(scenario.CheckSnapshotWithRetries(0, version), std::nullopt);
+}
+
+TEST(TreeSnapshotTest, ReleaseWithoutIdEndsNoSnapshotOfAnotherClient) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 4, 1));
+  config.options.replacement_timeout = 600s;
+  SnapshotScenario scenario(1, config);
+  const SnapshotInfo other = scenario.CreateSnapshot();
+  const std::vector<NodeId> minority{3, 4};
+  scenario.world().network().Partition(minority, std::vector<NodeId>{0, 1, 2, 5});
+  scenario.world().RunFor(2s);
+  ASSERT_EQ(scenario.CreateSnapshot(5s).version, other.version);
+  for (const Action action : {Action::kRelease, Action::kRenew})
+    EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(3, {action, other.version})), wire::UNAVAILABLE);
+  scenario.world().network().Heal();
+  scenario.world().RunFor(10s);
+  EXPECT_THAT(scenario.ListSnapshots(),
+              testing::ElementsAre(testing::Field(&SnapshotInfo::snapshot_id, other.snapshot_id)));
+}
+
+TEST(TreeSnapshotTest, RefusedRenewalHasNoEffect) {
+  SnapshotScenario scenario;
+  const SnapshotInfo snapshot = scenario.CreateSnapshot(10s);
+  scenario.IsolateNode(1);
+  const SnapshotCall renewal{Action::kRenew, snapshot.version, snapshot.snapshot_id};
+  EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(1, renewal)), wire::UNAVAILABLE);
+  scenario.world().network().Heal();
+  scenario.world().RunFor(15s);
+  EXPECT_THAT(scenario.ListSnapshots(), testing::IsEmpty());
+}
+
+TEST(TreeSnapshotTest, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {
+  for (const Action action : {Action::kRenew, Action::kRelease}) {
+    SnapshotScenario scenario;
+    const SnapshotInfo snapshot = scenario.CreateSnapshot();
+    scenario.DropRequests(action == Action::kRenew ? wire::TreeSnapshotRequest::RENEW
+                                                   : wire::TreeSnapshotRequest::RELEASE,
+                          /*except_node=*/1);
+    const SnapshotCall call{action, snapshot.version, snapshot.snapshot_id};
+    EXPECT_EQ(GetErrorCode(scenario.CallSnapshots(0, call)), wire::OUTCOME_UNKNOWN);
+  }
 }
 
 TEST(TreeSnapshotTest, IsolatedNodeAnswersOnlyFromItsOwnSnapshots) {

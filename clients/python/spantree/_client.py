@@ -104,7 +104,10 @@ class Client(TreeReads):
 
     @property
     def version_floor(self) -> int | None:
-        """The highest version that this client has written or read. No later answer is older."""
+        """The highest version that this client has written or read.
+
+        No later answer is older, except that of a snapshot.
+        """
         return self._reader.version_floor
 
     def put_links(

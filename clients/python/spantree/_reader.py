@@ -274,13 +274,16 @@ class Reader:
             return False
         return True
 
+    def make_retry_state(self, max_timeout_s: float = math.inf) -> RetryState:
+        return RetryState(min(self._timeout_s, max_timeout_s))
+
     def send_request(
-        self, method: str, target: str, max_timeout_s: float = math.inf
+        self, method: str, target: str, state: RetryState | None = None
     ) -> tuple[Any, Any]:
         """Returns the headers and the JSON. It neither uses nor raises the version floor."""
         return self._transport.fetch_response(
             Request(method, target, b"" if method == "POST" else None),
-            RetryState(min(self._timeout_s, max_timeout_s)),
+            state or self.make_retry_state(),
             lambda headers, body: (headers, json.loads(body)),
         )
 

@@ -3,6 +3,7 @@
 import http.client
 import io
 import json
+import secrets
 from contextlib import suppress
 from operator import itemgetter
 from typing import Any
@@ -16,9 +17,10 @@ from ._tree_reads import TreeReads
 from ._values import convert_id, make_decoder
 
 _MAX_TTL_S = 3600
-# An attempt whose response is lost leaves a snapshot that nobody releases, so a creation asks for
-# no more than this and then renews.
+# A creation that fails may leave a snapshot that nobody releases, so it asks for no more than this
+# and then renews.
 _MAX_INITIAL_TTL_S = 30
+_ID_PREFIX_BIT_COUNT = 40
 _RELEASE_TIMEOUT_S = 3.0
 _DIFF_LISTS = ("entered", "left", "repriced")
 
@@ -62,13 +64,44 @@ class Snapshot(TreeReads):
     def close(self) -> None:
         """Releases the snapshot if this process has created it. If that fails, it expires."""
         if self._snapshot_id and self._process_key == get_process_key():
-            target = f"/v1/snapshots/{self.version}?snapshot_id={self._snapshot_id}"
             with suppress(SpantreeError):
-                self._reader.send_request("DELETE", target, _RELEASE_TIMEOUT_S)
+                _release_snapshot(self._reader, self.version, self._snapshot_id)
+
+
+def _release_snapshot(reader: Reader, version: int, snapshot_id: str) -> None:
+    target = f"/v1/snapshots/{version}?snapshot_id={snapshot_id}"
+    reader.send_request("DELETE", target, reader.make_retry_state(_RELEASE_TIMEOUT_S))
+
+
+def _release_duplicates(reader: Reader, id_prefix: int, created_id: str) -> None:
+    """Releases the other snapshots with `id_prefix`. If that fails, they expire."""
+    with suppress(SpantreeError):
+        state = reader.make_retry_state(_RELEASE_TIMEOUT_S)
+        for fields in reader.send_request("GET", "/v1/snapshots", state)[1]["snapshots"]:
+            snapshot_id = fields["snapshot_id"]
+            has_prefix = int(snapshot_id) >> (64 - _ID_PREFIX_BIT_COUNT) == id_prefix
+            if has_prefix and snapshot_id != created_id:
+                _release_snapshot(reader, fields["version"], snapshot_id)
+
+
+def _send_creation(reader: Reader, ttl_s: int) -> tuple[Any, Any]:
+    """Each attempt whose response is lost may have created a snapshot too."""
+    target = f"/v1/snapshots?ttl_s={ttl_s}"
+    id_prefix = secrets.randbits(_ID_PREFIX_BIT_COUNT)
+    state = reader.make_retry_state()
+    try:
+        headers, fields = reader.send_request("POST", f"{target}&id_prefix={id_prefix}", state)
+    except SpantreeError as error:
+        if error.code != "invalid_argument":
+            raise
+        return reader.send_request("POST", target)  # Release 0.2.0 does not know the parameter.
+    if state.may_be_applied:
+        _release_duplicates(reader, id_prefix, fields["snapshot_id"])
+    return headers, fields
 
 
 def _pin_current_tree(reader: Reader, transport: Transport, ttl_s: int) -> Snapshot:
-    headers, fields = reader.send_request("POST", f"/v1/snapshots?ttl_s={ttl_s}")
+    headers, fields = _send_creation(reader, ttl_s)
     reader.check_cluster(headers)
     reader.raise_floor(fields["version"])
     reader.check_version_gap()

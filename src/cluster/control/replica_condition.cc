@@ -87,6 +87,7 @@ ReplicaCondition GetReplicaCondition(const ControlContext& context, const Report
                         CanReplaceReplica(context, reports, address, slot, /*is_serving=*/false));
   // A node whose fault may have been repaired is better than none.
   const bool has_recent_fault = state.report.has_recent_stall() || is_in_crash_loop;
+  const bool has_outdated_map = state.report.placement_revision() < reports.claim_revision();
   return {.is_failed = is_failed,
           .is_healthy =
               reports.IsHealthy(state) &&
@@ -109,9 +110,12 @@ ReplicaCondition GetReplicaCondition(const ControlContext& context, const Report
           .is_in_crash_loop = is_in_crash_loop,
           .has_stall_timed_out = report != nullptr && reports.IsReachable(state) &&
                                  GetStallDuration(*report) > context.options.replacement_timeout,
-          .has_outdated_map = state.report.placement_revision() < reports.claim_revision(),
+          .has_outdated_map = has_outdated_map,
           .is_serving = reports.IsServing(address, slot),
-          .is_waiting = report != nullptr && !report->wait_reason().empty()};
+          .is_waiting = report != nullptr && !report->wait_reason().empty(),
+          .has_unreplicated_snapshots = !is_failed && report != nullptr &&
+                                        report->has_are_snapshots_replicated() &&
+                                        (has_outdated_map || !report->are_snapshots_replicated())};
 }
 
 }  // namespace spantree

@@ -49,6 +49,7 @@ struct SnapshotCall {
   Version version;
   std::optional<uint64_t> snapshot_id;
   std::chrono::seconds ttl = kDefaultSnapshotTtl;
+  std::optional<uint64_t> id_prefix;  // To create; see MakeSnapshotId.
 };
 
 // The log leader's view of the cluster.

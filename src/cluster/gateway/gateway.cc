@@ -133,6 +133,7 @@ void Gateway::HandleReportReply(const wire::ReportReply& reply) {
 
 void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
   if (message.has_health_probe()) return HandleHealthProbe(caller, message.health_probe());
+  if (message.has_spool_exports()) return SpoolExports(caller);
   if (!message.has_report_batch()) return membership_.HandleMessage(caller, message.membership());
   ForwardReports(caller, std::move(*message.mutable_report_batch()));
 }

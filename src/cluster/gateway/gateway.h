@@ -4,6 +4,7 @@
 
 #include "cluster/control/membership_agent.h"
 #include "cluster/gateway/api.h"
+#include "cluster/gateway/export_spooler.h"
 #include "cluster/gateway/forest_router.h"
 #include "cluster/gateway/read_lease_renewer.h"
 #include "cluster/gateway/site_name_cache.h"
@@ -75,6 +76,9 @@ class Gateway : public Member, public Api {
   void ExplainMissingSnapshot(std::vector<Version> versions,
                               const TreeSnapshotClient::Repeater& repeater,
                               const Callback<ForestReply>& callback);
+  // The result passes the first page of an export to `export_spooler_` and to `callback`.
+  Callback<ForestReply> ForwardFirstPage(Callback<ExportPage> callback, bool reads_slots = false);
+  void SpoolExports(const Caller& caller);
 
   void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
   // Returns an error until this process has stored its map and loaded its forest and slot replicas.
@@ -89,6 +93,7 @@ class Gateway : public Member, public Api {
   const std::string software_version_;
   std::string unavailability_cause_;
   ForestRouter router_;
+  ExportSpooler export_spooler_{*this, router_};
   TreeSnapshotClient snapshots_;
   MembershipAgent membership_;
   MapTransfer map_transfer_;

@@ -8,15 +8,6 @@
 namespace spantree {
 namespace {
 
-wire::ForestRequest EncodeCursor(ExportCursor cursor) {
-  wire::ForestRequest request;
-  request.mutable_export_cursor()->set_export_id(cursor.export_id);
-  request.mutable_export_cursor()->set_offset(cursor.offset);
-  request.mutable_export_cursor()->set_keeps_view(cursor.keeps_view);
-  request.mutable_export_cursor()->set_cancels(cursor.cancels);
-  return request;
-}
-
 ExportPage DecodeExportPage(const ForestReply& reply) {
   const wire::ExportReply& encoded = reply.message.export_reply();
   ExportPage page{Version(encoded.version()), DecodeArray<Link>(encoded.links())};
@@ -122,9 +113,15 @@ void Gateway::AnswerAnalysis(const AnalysisQuery& query, ReadPoint point,
              }));
 }
 
+Callback<ForestReply> Gateway::ForwardFirstPage(Callback<ExportPage> callback, bool reads_slots) {
+  return MapResult<ForestReply>(std::move(callback), [this, reads_slots](const ForestReply& page) {
+    export_spooler_.AddExport(page, reads_slots);
+    return DecodeExportPage(page);
+  });
+}
+
 void Gateway::StartExport(ReadPoint point, Callback<ExportPage> callback) {
-  ReadForest(EncodeCursor({}), point,
-             MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+  ReadForest(EncodeExportCursor({}), point, ForwardFirstPage(std::move(callback)));
 }
 
 // A forest replica only chooses the version. This node's query service reads the links.
@@ -139,28 +136,31 @@ void Gateway::StartLinkExport(const LinkSelection& selection, ReadPoint point,
                wire::ForestRequest local_request;
                *local_request.mutable_link_export() = reply->message.pinned_snapshots();
                router_.ReadAt(node(), std::move(local_request), timeouts().GetExportPageTimeout(),
-                              MapResult<ForestReply>(callback, DecodeExportPage));
+                              ForwardFirstPage(callback, /*reads_slots=*/true));
              });
 }
 
 void Gateway::StartDiff(Version from_version, ReadPoint point, Callback<ExportPage> callback) {
   wire::ForestRequest request;
   request.mutable_export_cursor()->set_diff_from_version(from_version.value);
-  ReadForest(std::move(request), point,
-             MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+  ReadForest(std::move(request), point, ForwardFirstPage(std::move(callback)));
 }
 
 void Gateway::StartComponentExport(std::optional<Cost> max_cost, ReadPoint point,
                                    Callback<ExportPage> callback) {
-  wire::ForestRequest request = EncodeCursor({});
+  wire::ForestRequest request = EncodeExportCursor({});
   request.mutable_export_cursor()->set_component_max_cost(max_cost.value_or(kVirtualCost).key());
-  ReadForest(std::move(request), point,
-             MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+  ReadForest(std::move(request), point, ForwardFirstPage(std::move(callback)));
 }
 
 void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) {
-  router_.ReadAt(cursor.node, EncodeCursor(cursor), timeouts().GetExportPageTimeout(),
-                 MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+  export_spooler_.ReadPage(cursor, MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+}
+
+void Gateway::SpoolExports(const Caller& caller) {
+  if (export_spooler_.SpoolExports(caller.address.node)) return rpc().Reply(caller, {});
+  rpc().ReplyWithError(
+      caller, {wire::NOT_FOUND, fmt::format("no export reads from node {}", caller.address.node)});
 }
 
 void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) {

@@ -6,6 +6,7 @@
 
 #include "cluster/codec/query_codec.h"
 #include "cluster/member/published_view.h"
+#include "io/map_result.h"
 #include "rpc/balancer.h"
 
 namespace spantree {
@@ -78,6 +79,14 @@ wire::TreeSnapshot EncodeSnapshot(Version version, uint64_t snapshot_id, Duratio
   return snapshot;
 }
 
+Snapshots SelectSnapshots(Snapshots snapshots, const SnapshotCall& call) {
+  std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
+    return snapshot.version != call.version ||
+           snapshot.snapshot_id != call.snapshot_id.value_or(snapshot.snapshot_id);
+  });
+  return snapshots;
+}
+
 Error MakeAmbiguityError(const Snapshots& snapshots) {
   const auto ids =
       snapshots | std::views::take(8) | std::views::transform(&SnapshotInfo::snapshot_id);
@@ -100,14 +109,14 @@ size_t TreeSnapshotClient::GetWriteQuorum() const {
 void TreeSnapshotClient::Call(const SnapshotCall& call, Callback<Snapshots> callback) {
   switch (call.action) {
     case SnapshotCall::Action::kCreate:
-      return CreateSnapshot(call.ttl, service_.runtime().GetTime() + kReplicaTimeout,
+      return CreateSnapshot(call, service_.runtime().GetTime() + kReplicaTimeout,
                             std::move(callback));
     case SnapshotCall::Action::kList:
       return CallReplicas(Request::LIST, {}, GetReadQuorum(), std::move(callback));
     case SnapshotCall::Action::kRenew:
-      return RenewSnapshots(call, std::move(callback));
+      return RenewSnapshots(call, callback);
     case SnapshotCall::Action::kRelease:
-      return ReleaseSnapshot(call, std::move(callback));
+      return ReleaseSnapshot(call, callback);
   }
 }
 
@@ -165,7 +174,6 @@ void TreeSnapshotClient::RequestMapFromLeader() {
                       });
 }
 
-// The proof needs the current map, since the forest may have moved while this node was cut off.
 void TreeSnapshotClient::ProveAbsence(const wire::TreeSnapshot& snapshot, TimePoint deadline,
                                       const Repeater& repeater, const ProofCallback& callback) {
   const auto retry = [=, this](const char* obstacle) {
@@ -179,21 +187,34 @@ void TreeSnapshotClient::ProveAbsence(const wire::TreeSnapshot& snapshot, TimePo
     // The replicas apply an expiry or a release at slightly different times.
     snapshots->empty() ? callback(std::nullopt) : retry("it is being copied between replicas");
   };
+  FindAllSnapshots(snapshot, deadline, repeater, check_replies);
+}
+
+// It needs the current map, since the forest may have moved while this node was cut off.
+void TreeSnapshotClient::FindAllSnapshots(const wire::TreeSnapshot& snapshot, TimePoint deadline,
+                                          const Repeater& repeater,
+                                          const Callback<Snapshots>& callback) {
   service_.log().ReadBounds([=, this](const Result<LogBounds>& bounds) {
-    if (!bounds) return callback(bounds.error().message);
+    if (!bounds) return callback(Error{wire::UNAVAILABLE, bounds.error().message});
     WaitForMap(bounds->placement_revision, deadline, [=, this](bool is_current) {
-      if (!is_current) return callback("the map of this node is outdated");
+      if (!is_current)
+        return callback(Error{wire::UNAVAILABLE, "the map of this node is outdated"});
       if (repeater()) return;
+      // The replies to FIND have only ids.
+      const auto add_version = [version = Version(snapshot.version())](Snapshots snapshots) {
+        for (SnapshotInfo& found : snapshots) found.version = version;
+        return snapshots;
+      };
       CallReplicas(Request::FIND, snapshot, service_.placement().forest().nodes_size(),
-                   check_replies);
+                   MapResult<Snapshots>(callback, add_version));
     });
   });
 }
 
-void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
+void TreeSnapshotClient::CreateSnapshot(const SnapshotCall& call, TimePoint deadline,
                                         Callback<Snapshots> callback) {
-  const wire::TreeSnapshot snapshot =
-      EncodeSnapshot(Version(0), service_.runtime().GetRandom() | 1, ttl);
+  const wire::TreeSnapshot snapshot = EncodeSnapshot(
+      Version(0), MakeSnapshotId(call.id_prefix, service_.runtime().GetRandom()), call.ttl);
   PinSnapshot(snapshot, [=, this, callback = std::move(callback)](Result<Snapshots> result) {
     if (result) return callback(std::move(result));
     const Error error = result.error();
@@ -205,7 +226,7 @@ void TreeSnapshotClient::CreateSnapshot(Duration ttl, TimePoint deadline,
       later_result || !may_exist ? callback(std::move(later_result)) : callback(error);
     };
     service_.runtime().Schedule(service_.timeouts().probe_interval,
-                                [=, this] { CreateSnapshot(ttl, deadline, complete); });
+                                [=, this] { CreateSnapshot(call, deadline, complete); });
   });
 }
 
@@ -219,6 +240,7 @@ void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
     callback(error);
   };
   const auto check_pins = [this, snapshot, callback](Result<Snapshots> pins) {
+    if (pins && pins->empty()) pins = Error{wire::UNAVAILABLE, "the snapshot has expired at once"};
     if (pins) return callback(std::move(pins));
     // A replica that misses the release may have pinned it, and then keeps it until its expiry.
     CallReplicas(Request::RELEASE, snapshot, service_.placement().forest().nodes_size(),
@@ -240,36 +262,64 @@ void TreeSnapshotClient::PinSnapshot(wire::TreeSnapshot snapshot,
                });
 }
 
-void TreeSnapshotClient::RenewSnapshots(const SnapshotCall& call, Callback<Snapshots> callback) {
+void TreeSnapshotClient::RenewSnapshots(const SnapshotCall& call,
+                                        const Callback<Snapshots>& callback) {
   const Repeater repeater = MakeRepeater([=, this] { RenewSnapshots(call, callback); });
-  const auto check_result = [this, call, repeater,
-                             callback = std::move(callback)](Result<Snapshots> result) {
-    if (!result || !result->empty()) return callback(std::move(result));
-    ExplainAbsence(call.version, call.snapshot_id, repeater, callback);
+  const wire::TreeSnapshot request =
+      EncodeSnapshot(call.version, call.snapshot_id.value_or(0), call.ttl);
+  // Without an id, the replicas that answer must include one of the two that hold each snapshot.
+  const size_t quorum = call.snapshot_id
+                            ? GetReadQuorum()
+                            : std::max(service_.placement().forest().nodes_size() - 1, 1);
+  const auto check_renewals = [=, this](Result<Snapshots> renewals) {
+    if (!renewals || !renewals->empty()) return callback(std::move(renewals));
+    const auto report_error = [callback](const Error& error) {
+      callback(error.code == wire::SNAPSHOT_EXPIRED ? error : MakeUnknownOutcomeError(error));
+    };
+    // It has ended since the listing. A repeated request could be refused.
+    ExplainAbsence(call.version, call.snapshot_id, [] { return false; }, report_error);
   };
-  CallReplicas(Request::RENEW, EncodeSnapshot(call.version, call.snapshot_id.value_or(0), call.ttl),
-               GetReadQuorum(), check_result);
+  CallReplicas(Request::LIST, {}, quorum, [=, this](const Result<Snapshots>& list) {
+    if (!list) return callback(list.error());
+    if (SelectSnapshots(*list, call).empty())
+      return ExplainAbsence(call.version, call.snapshot_id, repeater, callback);
+    ChangeSnapshots(Request::RENEW, request, quorum, check_renewals);
+  });
 }
 
-void TreeSnapshotClient::ReleaseSnapshot(const SnapshotCall& call, Callback<Snapshots> callback) {
+void TreeSnapshotClient::ReleaseSnapshot(const SnapshotCall& call,
+                                         const Callback<Snapshots>& callback) {
   const Repeater repeater = MakeRepeater([=, this] { ReleaseSnapshot(call, callback); });
-  const auto release_match = [this, call, repeater,
-                              callback = std::move(callback)](Result<Snapshots> list) {
-    if (!list) return callback(std::move(list));
-    std::erase_if(*list, [&](const SnapshotInfo& snapshot) {
-      return snapshot.version != call.version ||
-             snapshot.snapshot_id != call.snapshot_id.value_or(snapshot.snapshot_id);
-    });
-    if (list->empty()) {
-      return ExplainAbsence(call.version, call.snapshot_id, repeater, [callback](Error error) {
-        error.code == wire::SNAPSHOT_EXPIRED ? callback(Snapshots()) : callback(std::move(error));
-      });
+  const auto release_match = [=, this](const Result<Snapshots>& list) {
+    if (!list) return callback(list.error());
+    const Snapshots matches = SelectSnapshots(*list, call);
+    if (matches.size() > 1) return callback(MakeAmbiguityError(matches));
+    if (matches.size() == 1) {
+      return ChangeSnapshots(Request::RELEASE,
+                             EncodeSnapshot(call.version, matches.front().snapshot_id, {}),
+                             GetReadQuorum(), callback);
     }
-    if (list->size() > 1) return callback(MakeAmbiguityError(*list));
-    CallReplicas(Request::RELEASE, EncodeSnapshot(call.version, list->front().snapshot_id, {}),
-                 GetReadQuorum(), callback);
+    ExplainAbsence(call.version, call.snapshot_id, repeater, [callback](Error error) {
+      error.code == wire::SNAPSHOT_EXPIRED ? callback(Snapshots()) : callback(std::move(error));
+    });
   };
-  CallReplicas(Request::LIST, {}, GetReadQuorum(), release_match);
+  if (call.snapshot_id) return CallReplicas(Request::LIST, {}, GetReadQuorum(), release_match);
+  // If the caller's snapshot were missed, the only match would be that of another client.
+  FindAllSnapshots(EncodeSnapshot(call.version, 0, {}), service_.runtime().GetTime() + kMaxReadWait,
+                   repeater, [callback, release_match](const Result<Snapshots>& list) {
+                     if (list) return release_match(list);
+                     callback(Error{wire::UNAVAILABLE,
+                                    "a release without snapshot_id must find all snapshots of its "
+                                    "version, so pass the id: " +
+                                        list.error().message});
+                   });
+}
+
+void TreeSnapshotClient::ChangeSnapshots(Request::Action action, const wire::TreeSnapshot& snapshot,
+                                         size_t quorum, const Callback<Snapshots>& callback) {
+  CallReplicas(action, snapshot, quorum, [callback](Result<Snapshots> result) {
+    result ? callback(std::move(result)) : callback(MakeUnknownOutcomeError(result.error()));
+  });
 }
 
 void TreeSnapshotClient::CallReplicas(Request::Action action, const wire::TreeSnapshot& snapshot,

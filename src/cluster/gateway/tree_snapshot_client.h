@@ -35,14 +35,23 @@ class TreeSnapshotClient {
 
   void ProveAbsence(const wire::TreeSnapshot& snapshot, TimePoint deadline,
                     const Repeater& repeater, const ProofCallback& callback);
+  // Fails unless the result has every snapshot that `snapshot` selects. `callback` is not called if
+  // `repeater` repeats the request.
+  void FindAllSnapshots(const wire::TreeSnapshot& snapshot, TimePoint deadline,
+                        const Repeater& repeater, const Callback<Snapshots>& callback);
   // `callback` receives false if the map has not reached `revision` by `deadline`.
   void WaitForMap(uint64_t revision, TimePoint deadline, const std::function<void(bool)>& callback);
   void RequestMapFromLeader();
   // Retries until `deadline` while too few replicas can pin one version.
-  void CreateSnapshot(Duration ttl, TimePoint deadline, Callback<Snapshots> callback);
+  void CreateSnapshot(const SnapshotCall& call, TimePoint deadline, Callback<Snapshots> callback);
   void PinSnapshot(wire::TreeSnapshot snapshot, const Callback<Snapshots>& callback);
-  void RenewSnapshots(const SnapshotCall& call, Callback<Snapshots> callback);
-  void ReleaseSnapshot(const SnapshotCall& call, Callback<Snapshots> callback);
+  // Both first look the snapshots up, so that they can refuse a request that has changed nothing.
+  void RenewSnapshots(const SnapshotCall& call, const Callback<Snapshots>& callback);
+  void ReleaseSnapshot(const SnapshotCall& call, const Callback<Snapshots>& callback);
+  // As CallReplicas, but each error is OUTCOME_UNKNOWN: one replica may apply the request, and the
+  // others then learn of it.
+  void ChangeSnapshots(wire::TreeSnapshotRequest::Action action, const wire::TreeSnapshot& snapshot,
+                       size_t quorum, const Callback<Snapshots>& callback);
   // Waits until each replica has replied or failed. Succeeds if `quorum` replicas have succeeded,
   // with the union of their snapshots.
   void CallReplicas(wire::TreeSnapshotRequest::Action action, const wire::TreeSnapshot& snapshot,

@@ -59,6 +59,16 @@ uint64_t PublishedView::GetSnapshotBytes() const {
   return snapshots_.byte_count;
 }
 
+std::optional<bool> PublishedView::AreSnapshotsReplicated(const wire::ReplicaSet& replicas,
+                                                          NodeId self) const {
+  const std::scoped_lock lock(mutex_);
+  const auto has_view = [](const auto& entry) { return entry.second.view != nullptr; };
+  if (std::ranges::none_of(snapshots_.entries, has_view)) return std::nullopt;
+  return std::ranges::all_of(replicas.nodes(), [&](NodeId node) {
+    return node == self || snapshots_.synchronized_nodes.contains(node);
+  });
+}
+
 PublishedReplica PublishedView::GetReplica() const {
   const std::scoped_lock lock(mutex_);
   return IsWithdrawn() ? PublishedReplica() : replica_;

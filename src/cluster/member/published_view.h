@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "cluster/member/read_point.h"
@@ -12,6 +13,7 @@
 #include "io/runtime.h"
 #include "log/log_client.h"
 #include "log/witness.h"
+#include "wire/placement.pb.h"
 
 namespace spantree {
 
@@ -43,6 +45,9 @@ struct PublishedSnapshots {
   std::map<Version, Entry> entries;
   uint64_t byte_count = 0;
   uint64_t reset_count = 0;  // That of the Witness, under which the views were committed.
+  // At their last poll, these replicas had all of the snapshots, could not copy them, or had
+  // failed.
+  std::set<NodeId> synchronized_nodes;
 };
 
 Error MakeSnapshotExpiredError(Version version);
@@ -63,6 +68,9 @@ class PublishedView {
   // A snapshot needs no lease. Fails with SNAPSHOT_EXPIRED if this node has none at `version`.
   Result<std::shared_ptr<const ForestView>> GetSnapshot(Version version, TimePoint now) const;
   uint64_t GetSnapshotBytes() const;
+  // Whether all of `replicas` but `self` are among the synchronized_nodes. Absent if this node
+  // holds no snapshot.
+  std::optional<bool> AreSnapshotsReplicated(const wire::ReplicaSet& replicas, NodeId self) const;
   // Its view may lack a lease.
   PublishedReplica GetReplica() const;
   // Returns false if a view at `version` or later is set. Otherwise SetReplica returns true once

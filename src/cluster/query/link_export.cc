@@ -102,6 +102,7 @@ std::unique_ptr<SlotCall> LinkExport::CallSlots(const SlotFunction& function,
   request.set_action(wire::SlotRequest::RUN);
   request.set_snapshot_id(snapshot_id_);
   request.set_lease_microseconds(kLinkExportLease.count());
+  request.set_export_node(context_.runtime.GetAddress().node);
   request.set_function(GetSlotFunctionIndex(function));
   request.set_version(version_.value);
   for (const Slot slot : slots) {

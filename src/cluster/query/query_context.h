@@ -83,6 +83,7 @@ struct QueryContext {
   // The replaced arrays that tree exports and slot snapshots retain, as of their last checks.
   uint64_t retained_forest_bytes = 0;
   uint64_t retained_slot_bytes = 0;
+  bool is_stopping = false;  // The process is about to exit; see QueryService::HandOverReads.
 };
 
 }  // namespace spantree

@@ -22,6 +22,12 @@ void QueryService::HandleMessage(Address sender, wire::Message message) {
   }
 }
 
+bool QueryService::HandOverReads() {
+  if (!std::exchange(context_.is_stopping, true)) tree_snapshot_server_.RestartPolling();
+  return tree_snapshot_server_.IsAwaitingCopies() || read_server_.HasAwaitedExport() ||
+         slot_server_.HasAwaitedExport();
+}
+
 void QueryService::HandleGatewayRequest(const Caller& caller, wire::ForestRequest request) {
   if (request.has_tree_snapshot()) {
     tree_snapshot_server_.HandleRequest(caller, request.tree_snapshot());

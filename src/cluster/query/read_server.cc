@@ -1,5 +1,6 @@
 #include "cluster/query/read_server.h"
 
+#include <ranges>
 #include <set>
 
 #include "cluster/codec/analysis_codec.h"
@@ -191,6 +192,11 @@ void ForestReadServer::SendChanges(const Caller& caller, const PublishedReplica&
 
 void ForestReadServer::StartExport(const Caller& caller, const SharedView& view,
                                    const wire::ForestRequest::ExportCursor& cursor) {
+  if (context_.is_stopping && caller.address.service == ServiceKind::kGateway) {
+    return context_.SendAnswer(
+        caller, Error{wire::UNAVAILABLE,
+                      fmt::format("node {} is shutting down", context_.runtime.GetAddress().node)});
+  }
   if (cursor.has_diff_from_version()) {
     const Result<SharedView> old_view = GetSnapshot(Version(cursor.diff_from_version()));
     if (!old_view) return context_.SendAnswer(caller, old_view.error());
@@ -221,7 +227,8 @@ void ForestReadServer::SendExportPage(const Caller& caller, const ExportSource& 
        keeps_view = cursor.keeps_view()](wire::ClusterMessage answer) {
         if (source.memory) source.memory->MarkAllocated();
         if (answer.export_reply().has_next()) {
-          const Result<uint64_t> export_id = known_id != 0 ? known_id : PinExport(source);
+          const Result<uint64_t> export_id =
+              known_id != 0 ? known_id : PinExport(caller.address, source);
           if (!export_id) return context_.SendAnswer(caller, export_id.error());
           answer.mutable_export_reply()->mutable_next()->set_export_id(*export_id);
         } else if (!keeps_view) {
@@ -248,15 +255,24 @@ void ForestReadServer::ContinueExport(const Caller& caller,
   SendExportPage(caller, entry->second.source, cursor);
 }
 
-Result<uint64_t> ForestReadServer::PinExport(const ExportSource& source) {
+bool ForestReadServer::HasAwaitedExport() const {
+  return std::ranges::any_of(exports_ | std::views::values, [this](const PinnedExport& pinned) {
+    return pinned.gateway && handover_.IsAwaited(*pinned.gateway);
+  });
+}
+
+Result<uint64_t> ForestReadServer::PinExport(Address reader, const ExportSource& source) {
   if (exports_.size() >= kMaxExportCount) EvictLongestIdleExport();
-  if (exports_.size() >= kMaxExportCount) {
+  // A replica copies one tree snapshot at a time, whose view is in memory anyway.
+  const bool is_copy = reader.service == ServiceKind::kQuery;
+  if (exports_.size() >= kMaxExportCount && !is_copy) {
     return Error{wire::OVERLOADED,
                  fmt::format("node {} is already serving {} exports",
                              context_.runtime.GetAddress().node, kMaxExportCount)};
   }
   const uint64_t export_id = context_.runtime.GetRandom() | 1;
-  exports_[export_id] = {source, context_.runtime.GetTime()};
+  exports_[export_id] = {source, context_.runtime.GetTime(),
+                         is_copy ? std::nullopt : std::optional(reader.node)};
   ScheduleExportExpiry();
   return export_id;
 }
@@ -276,6 +292,10 @@ void ForestReadServer::ScheduleExportExpiry() {
       return context_.runtime.GetTime() - entry.second.use_time > kExportTimeout;
     });
     EndOutdatedExports();
+    const auto placement = context_.node.map.GetPlacement();
+    for (const PinnedExport& pinned : exports_ | std::views::values) {
+      if (pinned.gateway) handover_.RequestSpoolingIfLeaving(*pinned.gateway, placement->forest());
+    }
     ScheduleExportExpiry();
   });
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/query/analysis_server.h"
+#include "cluster/query/export_handover.h"
 #include "cluster/query/tree_analysis_server.h"
 #include "forest/site_components.h"
 
@@ -10,10 +11,16 @@ namespace spantree {
 
 class ForestReadServer {
  public:
-  ForestReadServer(QueryContext& context, ViewWaiter& views, SlotClient& client)
-      : context_(context), views_(views), analysis_server_(context, views, client) {}
+  ForestReadServer(QueryContext& context, ViewWaiter& views, SlotClient& client,
+                   ExportHandover& handover)
+      : context_(context),
+        views_(views),
+        handover_(handover),
+        analysis_server_(context, views, client) {}
 
   void HandleRequest(const Caller& caller, wire::ForestRequest request);
+  // See ExportHandover::IsAwaited.
+  bool HasAwaitedExport() const;
 
  private:
   using SharedView = std::shared_ptr<const ForestView>;
@@ -27,6 +34,7 @@ class ForestReadServer {
   struct PinnedExport {
     ExportSource source;
     TimePoint use_time;
+    std::optional<NodeId> gateway;  // Absent for the copy of a tree snapshot.
   };
 
   void AnswerRequest(const Caller& caller, wire::ForestRequest request);
@@ -42,13 +50,14 @@ class ForestReadServer {
                       const wire::ForestRequest::ExportCursor& cursor);
   void ContinueExport(const Caller& caller, const wire::ForestRequest::ExportCursor& cursor);
   // Returns the id of the new export.
-  Result<uint64_t> PinExport(const ExportSource& source);
+  Result<uint64_t> PinExport(Address reader, const ExportSource& source);
   void EvictLongestIdleExport();
   void ScheduleExportExpiry();
   void EndOutdatedExports();
 
   QueryContext& context_;
   ViewWaiter& views_;
+  ExportHandover& handover_;
   AnalysisServer analysis_server_;
   TreeAnalysisServer tree_analysis_server_{context_, views_};
   uint64_t waiting_bytes_ = 0;

@@ -30,6 +30,8 @@ void SlotClient::RenewSnapshots(uint64_t snapshot_id, const std::set<ReplicaKey>
     request.set_action(wire::SlotRequest::RENEW);
     request.set_snapshot_id(snapshot_id);
     request.set_lease_microseconds(lease.count());
+    // Only link exports renew their snapshots.
+    if (lease > Duration(0)) request.set_export_node(context_.runtime.GetAddress().node);
     request.set_hop(wire::SlotRequest::TO_RELAY);
     context_.SendSlotRequest(relay, std::move(request));
   }

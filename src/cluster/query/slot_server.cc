@@ -1,10 +1,12 @@
 #include "cluster/query/slot_server.h"
 
+#include <ranges>
 #include <set>
 
 #include "cluster/codec/slot_query.h"
 #include "cluster/query/slot_call.h"
 #include "cluster/query/snapshot_query.h"
+#include "cluster/topology/slot_table.h"
 
 namespace spantree {
 
@@ -16,6 +18,7 @@ void SlotServer::HandleRequest(NodeId sender, wire::SlotRequest request, bool is
     const auto entry = pinned_slots_.find({request.snapshot_id(), Slot(target.slot())});
     if (entry == pinned_slots_.end()) continue;
     entry->second.expiry_time = now + Duration(request.lease_microseconds());
+    if (request.has_export_node()) entry->second.export_node = request.export_node();
   }
   if (request.action() == wire::SlotRequest::RUN) {
     const auto shared_request = std::make_shared<const wire::SlotRequest>(std::move(request));
@@ -157,7 +160,23 @@ void SlotServer::ScheduleTick() {
     const TimePoint now = context_.runtime.GetTime();
     ReleaseSnapshots([now](const PinnedSlot& pinned) { return pinned.expiry_time <= now; });
     ReleaseSupersededSnapshots();
+    RequestSpoolingIfLeaving();
     ScheduleTick();
+  });
+}
+
+void SlotServer::RequestSpoolingIfLeaving() {
+  const auto placement = context_.node.map.GetPlacement();
+  for (const auto& [key, pinned] : pinned_slots_) {
+    if (!pinned.export_node) continue;
+    handover_.RequestSpoolingIfLeaving(*pinned.export_node,
+                                       FindSlotReplicas(*placement, key.second));
+  }
+}
+
+bool SlotServer::HasAwaitedExport() const {
+  return std::ranges::any_of(pinned_slots_ | std::views::values, [this](const PinnedSlot& pinned) {
+    return pinned.export_node && handover_.IsAwaited(*pinned.export_node);
   });
 }
 

@@ -1,10 +1,13 @@
 // Copies the view of a tree snapshot from another forest replica: it exports the links, and builds
-// their canonical tour on one thread of low priority.
+// their canonical tour on one thread of low priority. If the tree differs little from that of a
+// base snapshot, it applies their difference instead, so that the two share memory as at the
+// source.
 #pragma once
 
 #include "cluster/query/query_context.h"
 #include "forest/forest_view.h"
 #include "forest/streaming_kruskal.h"
+#include "graph/tree_snapshot.h"
 #include "io/lifetime.h"
 #include "io/memory_account.h"
 
@@ -12,8 +15,10 @@ namespace spantree {
 
 class TreeSnapshotCopy {
  public:
-  // `callback` may destroy this object, and does not run after its destruction.
+  // `base_view` is null, or that of a snapshot before `version`. `callback` may destroy this
+  // object, and does not run after its destruction.
   TreeSnapshotCopy(QueryContext& context, NodeId source, Version version,
+                   std::shared_ptr<const ForestView> base_view,
                    Callback<std::shared_ptr<const ForestView>> callback);
 
   Version version() const { return version_; }
@@ -24,12 +29,17 @@ class TreeSnapshotCopy {
   void RequestPage();
   void AddPage(wire::ExportReply page);
   void BuildView();
+  void AddDiffPage(const wire::ExportReply& page);
+  void ApplyDiff(const TreeSummary& expected_summary);
+  void RestartWithoutBase();
   void Complete(Result<std::shared_ptr<const ForestView>> result);
   wire::Message MakeRequest() const;
 
   QueryContext& context_;
   const NodeId source_;
   const Version version_;
+  std::shared_ptr<const ForestView> base_view_;
+  TreeDiffPart diff_;  // From `base_view_` to `version_`.
   std::shared_ptr<MemoryReservation> reservation_ = std::make_shared<MemoryReservation>(
       context_.runtime.GetMemoryAccount(), MemoryUse::kSnapshot);
   Callback<std::shared_ptr<const ForestView>> callback_;

@@ -17,8 +17,9 @@ constexpr size_t kPolledReplicaCount = 2;
 // The gateway waits for the other replicas and for the read index between PREPARE and PIN.
 constexpr Duration kPreparationTimeout = 3s;
 constexpr Duration kPinTimeout = 3 * kMaxReadWait;
-// After a copy has not fitted into the memory.
+// After a copy has not fitted into the memory, or kMaxFailedCopyCount consecutive ones have failed.
 constexpr Duration kCopyRetryDelay = 10s;
+constexpr int kMaxFailedCopyCount = 8;
 // Snapshots are dropped within this margin below the threshold at which the node refuses puts.
 constexpr uint64_t kThresholdBytesPerMarginByte = 64;
 
@@ -147,6 +148,9 @@ void TreeSnapshotServer::ListSnapshots(const Caller& caller,
   for (const uint64_t id : request.held_ids()) {
     if (table_.IsReleased(id)) answer.mutable_tree_snapshot_reply()->add_released_ids(id);
   }
+  answer.mutable_tree_snapshot_reply()->set_accepts_copies(
+      GetTime() >= next_copy_time_ &&
+      table_.snapshots().size() < TreeSnapshotTable::kMaxSnapshotCount);
   context_.SendAnswer(caller, std::move(answer));
   const auto is_unknown = [this](uint64_t id) {
     return !table_.IsReleased(id) && !table_.snapshots().contains(id);
@@ -184,31 +188,73 @@ void TreeSnapshotServer::PollNextReplicas() {
   std::vector<NodeId> nodes(placement->forest().nodes().begin(), placement->forest().nodes().end());
   std::erase(nodes, self);
   std::ranges::sort(nodes, {}, [self](NodeId node) { return static_cast<NodeId>(node - self); });
+  std::erase_if(synchronized_nodes_,
+                [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
+  const bool may_leave =
+      context_.is_stopping || std::ranges::count(placement->forest().home_nodes(), self) == 0;
   size_t reachable_count = 0;
   for (const NodeId node : nodes) {
-    if (reachable_count == kPolledReplicaCount) break;
+    if (reachable_count == kPolledReplicaCount && !may_leave) break;
     PollReplica(node, ListHeldIds());
     if (!context_.node.failure_monitor.IsFailed(node)) ++reachable_count;
   }
 }
 
-void TreeSnapshotServer::PollReplica(NodeId node, std::span<const uint64_t> held_ids) {
+void TreeSnapshotServer::PollReplica(NodeId node, std::vector<uint64_t> held_ids) {
   wire::Message message;
   auto& request = *message.mutable_cluster()->mutable_forest_request()->mutable_tree_snapshot();
   request.mutable_held_ids()->Assign(held_ids.begin(), held_ids.end());
   context_.rpc.Call({node, ServiceKind::kQuery}, std::move(message),
                     context_.node.options.timeouts.call_timeout,
-                    [this, node, request_time = GetTime()](const Result<wire::Message>& reply) {
+                    [this, node, held_ids = std::move(held_ids),
+                     request_time = GetTime()](const Result<wire::Message>& reply) {
                       if (reply)
                         MergeReply(node, request_time, reply->cluster().tree_snapshot_reply());
+                      if (!held_ids.empty()) RecordPollResult(node, held_ids, reply);
+                      PublishSnapshots();
                     });
+}
+
+// A snapshot that was created after the request does not count, since it may be newer than the
+// reply. Its creation pins it on all replicas.
+void TreeSnapshotServer::RecordPollResult(NodeId node, std::span<const uint64_t> held_ids,
+                                          const Result<wire::Message>& reply) {
+  synchronized_nodes_.erase(node);
+  if (!reply) {
+    if (context_.node.failure_monitor.IsFailed(node)) synchronized_nodes_.insert(node);
+    return;
+  }
+  const wire::TreeSnapshotReply& list = reply->cluster().tree_snapshot_reply();
+  std::set<uint64_t> listed_ids;
+  for (const auto& snapshot : list.snapshots()) listed_ids.insert(snapshot.snapshot_id());
+  const auto is_missing = [&](uint64_t id) {
+    return table_.snapshots().contains(id) && !listed_ids.contains(id);
+  };
+  if (!list.accepts_copies() || std::ranges::none_of(held_ids, is_missing))
+    synchronized_nodes_.insert(node);
+}
+
+void TreeSnapshotServer::RestartPolling() {
+  synchronized_nodes_.clear();
+  next_poll_time_ = TimePoint::min();
+  PublishSnapshots();
+}
+
+bool TreeSnapshotServer::IsAwaitingCopies() const {
+  return !published_view_
+              .AreSnapshotsReplicated(context_.node.map.GetPlacement()->forest(),
+                                      context_.runtime.GetAddress().node)
+              .value_or(true);
 }
 
 // A remaining time counts from `request_time`, so no delay of a message extends a snapshot.
 void TreeSnapshotServer::MergeReply(NodeId node, TimePoint request_time,
                                     const wire::TreeSnapshotReply& reply) {
   for (const uint64_t id : reply.released_ids()) table_.ReleaseSnapshot(id);
-  for (const wire::TreeSnapshot& snapshot : reply.snapshots()) {
+  // Each copy can then start from the previous one.
+  std::vector<wire::TreeSnapshot> snapshots(reply.snapshots().begin(), reply.snapshots().end());
+  std::ranges::stable_sort(snapshots, {}, &wire::TreeSnapshot::version);
+  for (const wire::TreeSnapshot& snapshot : snapshots) {
     const Version version(snapshot.version());
     const TimePoint expiry_time = request_time + Duration(snapshot.ttl_us());
     const bool is_new_version = !table_.views().contains(version);
@@ -219,7 +265,6 @@ void TreeSnapshotServer::MergeReply(NodeId node, TimePoint request_time,
     if (table_.MergeSnapshot(snapshot.snapshot_id(), {version, expiry_time}) && is_new_version)
       StartCopy(node, version);
   }
-  PublishSnapshots();
 }
 
 // A copy does not compete with the recovery of the replica.
@@ -232,11 +277,15 @@ void TreeSnapshotServer::StartCopy(NodeId source, Version version) {
   if (current_view && current_view->GetVersion() == version && current_view->IsIndexed())
     return FinishCopy(context_.runtime.GetAddress().node, version,
                       current_view->CreateReservedView());
-  copy_ = std::make_unique<TreeSnapshotCopy>(context_, source, version,
+  const auto entry = table_.views().find(version);
+  SharedView base_view = entry == table_.views().begin() ? nullptr : std::prev(entry)->second;
+  copy_ = std::make_unique<TreeSnapshotCopy>(context_, source, version, std::move(base_view),
                                              [this, source, version](Result<SharedView> view) {
                                                copy_.reset();
                                                FinishCopy(source, version, std::move(view));
                                                PublishSnapshots();
+                                               // The reply starts the next copy.
+                                               if (table_.HasView(version)) PollReplica(source, {});
                                              });
 }
 
@@ -244,11 +293,13 @@ void TreeSnapshotServer::FinishCopy(NodeId source, Version version, Result<Share
   const std::optional<Error> error = view ? ReserveMemory(**view) : view.error();
   if (!error) {
     LogInfo(context_.runtime, "copied the snapshot at version {} from node {}", version, source);
+    failed_copy_count_ = 0;
     return table_.SetView(std::move(*view));
   }
   LogWarning(context_.runtime, "cannot copy the snapshot at version {} from node {}: {}", version,
              source, error->message);
-  if (error->code == wire::MEMORY_FULL) next_copy_time_ = GetTime() + kCopyRetryDelay;
+  if (error->code == wire::MEMORY_FULL || ++failed_copy_count_ >= kMaxFailedCopyCount)
+    next_copy_time_ = GetTime() + kCopyRetryDelay;
   table_.RemoveVersion(version);
 }
 
@@ -297,7 +348,9 @@ void TreeSnapshotServer::PublishSnapshots() {
   if (copy_ && (!table_.views().contains(copy_->version()) || table_.HasView(copy_->version())))
     std::exchange(copy_, nullptr)->CancelExport();
   ShrinkReservation();
-  published_view_.SetSnapshots({table_.ListVersions(), reservation_.byte_count(), reset_count_});
+  if (table_.snapshots().empty()) synchronized_nodes_.clear();
+  published_view_.SetSnapshots(
+      {table_.ListVersions(), reservation_.byte_count(), reset_count_, synchronized_nodes_});
 
   std::erase_if(preparations_,
                 [&](const auto& entry) { return entry.second.deadline < GetTime(); });

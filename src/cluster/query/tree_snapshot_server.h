@@ -3,6 +3,8 @@
 // Every forest replica pins every snapshot. Each second, a replica with snapshots polls the next
 // two replicas, which poll it in turn if they lack one. So a replica learns of the renewals and
 // releases that it has missed, and copies a view that it lacks after a restart or as a new replica.
+// One that is leaving polls all others, and stays until they have its snapshots or cannot copy
+// them.
 //
 // The views are committed in the history of this service, which ends when that history changes
 // (history/fenced_service.h). A version therefore names one tree on all replicas.
@@ -21,6 +23,10 @@ class TreeSnapshotServer {
   ~TreeSnapshotServer();
 
   void HandleRequest(const Caller& caller, const wire::TreeSnapshotRequest& request);
+  // Discards the results of the earlier polls, which may precede a restart of another replica.
+  void RestartPolling();
+  // True while another replica is to copy a snapshot of this one, or has not been polled.
+  bool IsAwaitingCopies() const;
 
  private:
   using SharedView = std::shared_ptr<const ForestView>;
@@ -45,7 +51,9 @@ class TreeSnapshotServer {
   std::vector<uint64_t> ListMatchingIds(const wire::TreeSnapshot& request) const;
 
   void PollNextReplicas();
-  void PollReplica(NodeId node, std::span<const uint64_t> held_ids);
+  void PollReplica(NodeId node, std::vector<uint64_t> held_ids);
+  void RecordPollResult(NodeId node, std::span<const uint64_t> held_ids,
+                        const Result<wire::Message>& reply);
   void MergeReply(NodeId node, TimePoint request_time, const wire::TreeSnapshotReply& reply);
   bool CanStartCopy() const;
   void StartCopy(NodeId source, Version version);
@@ -70,6 +78,8 @@ class TreeSnapshotServer {
   std::map<uint64_t, Preparation> preparations_;  // By snapshot id.
   std::unique_ptr<TreeSnapshotCopy> copy_;        // Of the only version in table_ without a view.
   TimePoint next_copy_time_ = TimePoint::min();
+  int failed_copy_count_ = 0;            // Since the last successful copy.
+  std::set<NodeId> synchronized_nodes_;  // See PublishedSnapshots.
   TimePoint next_poll_time_ = TimePoint::min();
   bool is_maintenance_scheduled_ = false;
 };

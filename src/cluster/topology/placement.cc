@@ -189,10 +189,10 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   const bool is_complete =
       next.nodes_size() >= std::min(min_replica_count, current.home_nodes_size()) &&
       std::ranges::all_of(next.nodes(), is_loaded);
-  if (!is_complete) {
-    for (const NodeId node : current.nodes()) {
-      if (!FindReplica(next, node)) next.add_nodes(node);
-    }
+  for (const NodeId node : current.nodes()) {
+    if (!FindReplica(next, node) &&
+        (!is_complete || get_condition(node).has_unreplicated_snapshots))
+      next.add_nodes(node);
   }
   return next;
 }
@@ -319,7 +319,8 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
                            replica_counts[node],
                            !has_shard_role,
                            lacks_headroom,
-                           info.zone()};
+                           info.zone(),
+                           condition.has_unreplicated_snapshots};
     };
     wire::ReplicaSet planned =
         service == ServiceKind::kForest

@@ -42,12 +42,14 @@ struct NodeCondition {
   // Like is_last_resort, and decides before it: with the replica, the node is full or nearly so.
   bool lacks_headroom = false;
   std::string_view zone;
+  bool has_unreplicated_snapshots = false;  // See ReplicaCondition.
 };
 
 // Returns the next members of a replica set: its home nodes where possible, otherwise the least
 // loaded of `candidates` in the zone with the fewest members. A member leaves only when at least
 // `min_replica_count` others remain and all of them have the replica, so no step loses a copy that
-// is still needed. Substitutes fill the set only up to `required_count`.
+// is still needed. One with unreplicated snapshots stays too. Substitutes fill the set only up to
+// `required_count`.
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition,
@@ -84,6 +86,8 @@ struct ReplicaCondition {
   bool has_outdated_map = false;  // The service has not reported the current map yet.
   bool is_serving = false;  // Unlike has_replica, it does not need a claim for the current map.
   bool is_waiting = false;  // It cannot load, and reports the reason. That may need an operator.
+  // A forest replica that has not failed holds tree snapshots that another one has yet to copy.
+  bool has_unreplicated_snapshots = false;
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
