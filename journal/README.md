@@ -341,6 +341,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-init-founds-second-cluster-at-member](bug-init-founds-second-cluster-at-member.md): `cluster init` founded a second cluster at an emptied member
 - [bug-input-rules-overreach](bug-input-rules-overreach.md): New input rules misread or refused other files
 - [bug-job-key-changed-by-grouped-ids](bug-job-key-changed-by-grouped-ids.md): A job of d7e3101 was not found if its ids had thousands separators
+- [bug-key-lookups-exhaust-connections](bug-key-lookups-exhaust-connections.md): The connector's lookups in other databases used up the server's connections
 - [bug-labelled-title-taken-for-row](bug-labelled-title-taken-for-row.md): A title line with labels was refused as a row
 - [bug-lagging-log-discards-checkpoints](bug-lagging-log-discards-checkpoints.md): A recovery from a lagging log discarded later checkpoints
 - [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving

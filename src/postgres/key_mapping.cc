@@ -174,7 +174,8 @@ void KeyMapping::RecordKeys(std::vector<std::string_view> keys) {
 std::vector<std::string_view> KeyMapping::RecordEntries(std::span<const KeyEntry> entries,
                                                         bool is_rehashed) {
   const KeyLookup lookup = {table_name_, entries, id_range_,
-                            subject_ == Subject::kSites && !is_rehashed};
+                            subject_ == Subject::kSites && !is_rehashed,
+                            id_range_ != kMappedIdRange};
   KeyConflicts conflicts;
   peer_databases_.FindConflicts(lookup, conflicts);
   const std::string batch_query = FormatBatchQuery(entries, /*omitted_entries=*/{});

@@ -41,6 +41,12 @@ void FindConflictsInTable(Connection& connection, const KeyLookup& lookup, const
   }
 }
 
+bool HasOwnLinkIdRange(Connection& connection, const std::string& table) {
+  const SqlRows rows = connection.Execute(
+      fmt::format("SELECT format_version FROM {}.state", table.substr(0, table.rfind('.'))));
+  return SyncState{.format_version = rows.GetInteger(0, 0)}.HasOwnLinkIdRange();
+}
+
 }  // namespace
 
 std::string FormatKeyTablesQuery(std::string_view table_name, std::string_view excluded_table) {
@@ -64,13 +70,16 @@ std::vector<std::string> ListKeyTables(Connection& connection, std::string_view 
   return tables;
 }
 
-void FindKeyConflicts(Connection& connection, const KeyLookup& lookup,
+bool FindKeyConflicts(Connection& connection, const KeyLookup& lookup,
                       std::string_view excluded_table, KeyConflicts& conflicts) {
   const auto list_tables = [&] {
     return ListKeyTables(connection, lookup.table_name, excluded_table);
   };
+  bool can_conflict = false;
   for (const std::string& table : list_tables()) {
     try {
+      if (lookup.has_own_id_range && HasOwnLinkIdRange(connection, table)) continue;
+      can_conflict = true;
       FindConflictsInTable(connection, lookup, table, conflicts);
     } catch (const TransientError&) {
       throw;
@@ -79,6 +88,7 @@ void FindKeyConflicts(Connection& connection, const KeyLookup& lookup,
       if (std::ranges::count(list_tables(), table) > 0) throw;
     }
   }
+  return can_conflict;
 }
 
 PeerDatabases::PeerDatabases(Connection& connection, const SyncOptions& options)
@@ -93,14 +103,12 @@ void PeerDatabases::FindConflicts(const KeyLookup& lookup, KeyConflicts& conflic
     FindKeyConflicts(*connection, lookup, "", conflicts);
   }
   DiscoverDatabases();
-  for (auto& [name, database] : discovered_databases_) {
-    if (TryLogin(name, database)) FindKeyConflicts(*database.connection, lookup, "", conflicts);
-  }
+  for (auto& [name, database] : discovered_databases_)
+    SearchDatabase(name, database, lookup, conflicts);
 }
 
 void PeerDatabases::CloseConnections() {
   for (auto& connection : std::views::values(configured_databases_)) connection.reset();
-  for (Database& database : std::views::values(discovered_databases_)) database.connection.reset();
 }
 
 // A source has a slot before it stores its first link, and its offset outlasts a lost slot. So the
@@ -126,26 +134,46 @@ void PeerDatabases::DiscoverDatabases() {
   auto previous_databases = std::exchange(discovered_databases_, {});
   for (int row = 0; row < names.GetRowCount(); ++row) {
     const std::string name(names.GetText(row, 0));
-    discovered_databases_[name] = std::move(previous_databases[name]);
+    discovered_databases_[name].refusal_time = previous_databases[name].refusal_time;
   }
   slot_summary_ = slots.GetText(0, 0);
 }
 
 // The role of a connector that release 0.2.0 has set up may have access to only one database.
-bool PeerDatabases::TryLogin(const std::string& name, Database& database) {
+void PeerDatabases::SearchDatabase(const std::string& name, Database& database,
+                                   const KeyLookup& lookup, KeyConflicts& conflicts) {
   const auto now = std::chrono::steady_clock::now();
-  if (database.connection || now < database.next_login_time) return database.connection.has_value();
+  if (!database.can_conflict) return;
+  if (database.refusal_time && now < *database.refusal_time + kLoginRetryInterval) return;
+  std::string refusal;
   try {
-    database.connection = connection_.OpenDatabase(name);
-    return true;
-  } catch (const LoginError& error) {
-    if (database.next_login_time == Database().next_login_time) {
-      LogRecovery(error.what(), fmt::format("keys are compared with those of the database {} only "
-                                            "if --peer-database names it",
-                                            name));
+    if (std::optional<Connection> connection = TryLogin(name, refusal)) {
+      database = {.can_conflict = FindKeyConflicts(*connection, lookup, "", conflicts)};
+      return;
     }
-    database.next_login_time = now + kLoginRetryInterval;
-    return false;
+  } catch (const TransientError& error) {
+    throw TransientError(fmt::format("cannot compare new keys with those of the database {}: {}",
+                                     name, error.what()));
+  } catch (const std::runtime_error& error) {
+    refusal = error.what();
+  }
+  if (std::exchange(database.refusal_time, now)) return;
+  LogRecovery(refusal, fmt::format("keys are compared with those of the database {} only if "
+                                   "--peer-database names it",
+                                   name));
+}
+
+// libpq reports no SQLSTATE of a refusal. A limit on the connections of the server or the role also
+// refuses a login to the source's own database, which throws, so that no key skips the comparison.
+std::optional<Connection> PeerDatabases::TryLogin(const std::string& name, std::string& refusal) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return connection_.OpenDatabase(name);
+    } catch (const LoginError& error) {
+      refusal = error.what();
+    }
+    if (attempt_count == 2) return std::nullopt;
+    connection_.OpenSibling();
   }
 }
 

@@ -18,6 +18,8 @@ struct KeyLookup {
   IdRange id_range;                   // Contains their ids.
   // An entry then also conflicts with a row that has hashed its key again.
   bool includes_rehashed_keys = false;
+  // No other source with a range of its own can then have one of these ids.
+  bool has_own_id_range = false;
 };
 
 // By the index of an entry, a description of the row that conflicts with it.
@@ -28,8 +30,9 @@ using KeyConflicts = std::map<size_t, std::string>;
 std::string FormatKeyTablesQuery(std::string_view table_name, std::string_view excluded_table);
 std::vector<std::string> ListKeyTables(Connection& connection, std::string_view table_name,
                                        std::string_view excluded_table);
-// Adds the entries whose id one of those tables has given to another key.
-void FindKeyConflicts(Connection& connection, const KeyLookup& lookup,
+// Adds the entries whose id one of those tables has given to another key. Returns false if none of
+// them can ever have such an id.
+bool FindKeyConflicts(Connection& connection, const KeyLookup& lookup,
                       std::string_view excluded_table, KeyConflicts& conflicts);
 
 // The databases of --peer-database, and this server's other databases with a source of the cluster.
@@ -40,17 +43,21 @@ class PeerDatabases {
 
   // As FindKeyConflicts in each database.
   void FindConflicts(const KeyLookup& lookup, KeyConflicts& conflicts);
-  // An open connection would block DROP DATABASE after that database's connector is removed.
+  // Those to --peer-database. A discovered database is connected only during a lookup, since every
+  // pair of sources would otherwise use connections of the server, and block DROP DATABASE.
   void CloseConnections();
 
  private:
   struct Database {
-    std::optional<Connection> connection;
-    std::chrono::steady_clock::time_point next_login_time;
+    bool can_conflict = true;
+    std::optional<std::chrono::steady_clock::time_point> refusal_time;
   };
 
   void DiscoverDatabases();
-  bool TryLogin(const std::string& name, Database& database);
+  void SearchDatabase(const std::string& name, Database& database, const KeyLookup& lookup,
+                      KeyConflicts& conflicts);
+  // Returns nullopt, and sets `refusal`, if the role may not log in to that database.
+  std::optional<Connection> TryLogin(const std::string& name, std::string& refusal);
 
   Connection& connection_;
   const SyncOptions& options_;

@@ -223,18 +223,61 @@ def test_site_key_that_is_recorded_before_its_source_has_a_slot_is_compared_agai
     check_site_key_is_refused(sync)
 
 
-def test_connector_continues_without_access_to_another_sources_database(sync):
-    start_site_sources(sync, {"south": "other"})
+def start_source_of_own_role(sync):
     sync.execute_sql(
         f"""CREATE ROLE north LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO north;
-        REVOKE CONNECT ON DATABASE other FROM PUBLIC;
         CREATE TABLE north ({SITE_COLUMNS}); ALTER TABLE north OWNER TO north;
         {format_site_insert("north", 0, "north")}"""
     )
     connector = start_connector(sync, "north", sync.server.get_uri(user="north"))
     connector.wait_for_log("following")
+    return connector
+
+
+@pytest.mark.parametrize("privilege", ["CONNECT ON DATABASE other", "SELECT ON pg_class"])
+def test_connector_continues_without_access_to_another_sources_database(sync, privilege):
+    start_site_sources(sync, {"south": "other"})
+    sync.execute_sql(f"REVOKE {privilege} FROM PUBLIC", "other")
+    connector = start_source_of_own_role(sync)
     assert connector.read_log().count("--peer-database") == 1
     assert len(sync.export_links()) == 1
+
+
+def test_new_key_waits_for_a_free_connection_to_another_database(sync):
+    sync.execute_sql("CREATE ROLE sync LOGIN REPLICATION")
+    for name, database in TWO_DATABASES.items():
+        sync.execute_sql(
+            f"""GRANT CREATE ON DATABASE {database} TO sync;
+            CREATE TABLE {name} ({SITE_COLUMNS}); ALTER TABLE {name} OWNER TO sync""",
+            database,
+        )
+    sync.execute_sql(format_site_insert("south", 0, "south"), "other")
+    for name in ("south", "north"):
+        uri = sync.server.get_uri(TWO_DATABASES[name], user="sync")
+        start_connector(sync, name, uri).wait_for_log("following")
+    sync.execute_sql("ALTER ROLE sync CONNECTION LIMIT 0")
+    sync.execute_sql(format_site_insert("north", 1, "north"))
+    sync.connectors[-1].wait_for_log("too many connections")
+    sync.execute_sql("ALTER ROLE sync CONNECTION LIMIT -1")
+    links = wait_for_links(sync, 2)
+    assert links["0"]["site_a"] != links["1"]["site_a"]
+
+
+def test_busy_connector_keeps_no_connection_to_another_database(sync):
+    start_site_sources(sync, TWO_DATABASES)
+    sync.connectors.pop().kill()
+    sync.execute_sql(
+        """CREATE PROCEDURE insert_links() AS $$ BEGIN FOR id IN 1..600 LOOP
+        EXIT WHEN EXISTS (SELECT FROM north WHERE link_id = 0);
+        INSERT INTO north VALUES (id, id, 'hub', 1); COMMIT; PERFORM pg_sleep(0.1);
+        END LOOP; END $$ LANGUAGE plpgsql"""
+    )
+    with sync.server.open_session("CALL insert_links();"):
+        wait_until(lambda: sync.read_version() > 2, "the connector stores new keys")
+        sync.execute_sql("ALTER DATABASE other RENAME TO renamed")
+        version = sync.read_version()
+        wait_until(lambda: sync.read_version() > version, "the connector continues")
+        sync.execute_sql(format_site_insert("north", 0, "north"))
 
 
 def test_database_of_a_removed_source_can_be_dropped(sync):

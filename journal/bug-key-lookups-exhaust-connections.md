@@ -1,0 +1,18 @@
+# The connector's lookups in other databases used up the server's connections
+
+**Found by** an independent tester (a model), as regressions of [the comparison of keys between databases](bug-mapped-link-ids-collide.md), before any release had it.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The connectors of 7 databases held 89 connections, and the application could not log in. A busy connector blocked `DROP DATABASE` and `RENAME`. | Each kept two connections to every other database while it had new keys. | It connects only for a lookup, to one database at a time. The same connectors hold 28 to 33 connections; 0.2.0 holds 28. |
+| 20 changes a second caused 58 logins a second. | It asked databases that cannot conflict. | A database is skipped until the next discovery if it has no readable key table, or only link keys in ranges of their own. |
+| After one login was refused at `max_connections`, two sites got one id. | Every refusal skipped the comparison for a minute. | After a refusal it logs in to its own database. If that fails too, the limit is the cause, and the key waits. |
+| A permission error in another role's database ended the connector. | Only refused logins were tolerated. | It counts as a refusal, with the same warning. |
+
+**Cost.** A batch with new site keys logs in twice to each other database; that was not timed. New keys wait while the server has no free connection,
+or while the other database or its key table is locked. A transient error now names that database.
+
+**Limit.** A connection limit of the other database alone looks like missing access, so the connector warns and continues without the comparison.
+
+**Tests.** `test_busy_connector_keeps_no_connection_to_another_database`, `test_new_key_waits_for_a_free_connection_to_another_database` and
+`test_connector_continues_without_access_to_another_sources_database`. No test counts the skipped lookups.
