@@ -431,6 +431,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-symbol-title](bug-python-symbol-title.md): Python stored the column `cost %` instead of `weight`
 - [bug-python-write-errors](bug-python-write-errors.md): Errors of Python writes misstated what was stored
 - [bug-python-write-order](bug-python-write-order.md): An earlier write of the Python client overwrote a later one
+- [bug-queued-write-ignores-close-notify](bug-queued-write-ignores-close-notify.md): A queued write applied although its client had sent `close_notify` during a pause
 - [bug-quoted-cost-splits-site](bug-quoted-cost-splits-site.md): `--literal-names` with quoted costs stored a name in NFD as a second site
 - [bug-read-gets-410-after-forced-recovery](bug-read-gets-410-after-forced-recovery.md): A read without `min_version` got `410` after a forced recovery during a bulk run
 - [bug-read-token-stops-connector](bug-read-token-stops-connector.md): A connector with the read token stopped the running one

@@ -6,6 +6,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <mutex>
 
 #include "graph/check.h"
 #include "http/router.h"
@@ -110,6 +111,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   using Clock = std::chrono::steady_clock;
   using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
 
+  // Shared with the thread that runs an AbandonmentCheck.
+  struct ReadAheadState {
+    std::mutex mutex;  // Held from the read of an alert until the socket shows the close.
+    bool has_pipelined_input = false;
+  };
+
   // HttpServerOptions::transfer_timeout applies to each part of this size.
   static constexpr size_t kTransferPartBytes = 256 << 10;
 
@@ -168,6 +175,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::flat_buffer read_buffer_;
   // The owner for WatchForCloseNotify. It has a value while that waits for the socket.
   std::optional<std::weak_ptr<void>> close_notify_owner_;
+  std::shared_ptr<ReadAheadState> read_ahead_;  // Null until IsPeerConnected runs over TLS.
   std::string header_text_;
   // One timer checks the deadline, so that moving it costs nothing per request.
   boost::asio::steady_timer deadline_timer_;

@@ -11,8 +11,9 @@ namespace {
 
 constexpr size_t kReadAheadBytes = 4 << 10;
 
-bool IsSocketConnected(int socket_descriptor) {
+bool IsSocketConnected(int socket_descriptor, bool counts_input_as_close = false) {
   pollfd descriptor{.fd = socket_descriptor, .events = POLLRDHUP};
+  if (counts_input_as_close) descriptor.events |= POLLIN;
   return ::poll(&descriptor, 1, 0) <= 0;
 }
 
@@ -103,12 +104,16 @@ Awaitable<> Connection::FinishStream() {
 
 // Only decryption reveals a close_notify, so the pipelined requests before it go to read_buffer_.
 bool Connection::IsPeerConnected() {
-  while (stream_.tls() != nullptr && read_buffer_.size() < read_buffer_.max_size()) {
+  if (stream_.tls() == nullptr) return IsSocketConnected(stream_.socket().native_handle());
+  if (!read_ahead_) read_ahead_ = std::make_shared<ReadAheadState>();
+  const std::scoped_lock lock(read_ahead_->mutex);
+  while (read_buffer_.size() < read_buffer_.max_size()) {
     const size_t byte_count = stream_.ReadWaitingPlaintext(read_buffer_.prepare(
         std::min(kReadAheadBytes, read_buffer_.max_size() - read_buffer_.size())));
     if (byte_count == 0) break;
     read_buffer_.commit(byte_count);
   }
+  read_ahead_->has_pipelined_input = read_buffer_.size() > 0;
   return IsSocketConnected(stream_.socket().native_handle());
 }
 
@@ -132,9 +137,15 @@ void Connection::ResetArrivalTimeIfDrained() {
 AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
   if (stream_.tls() != nullptr) WatchForCloseNotify(owner);
   return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle(),
+          read_ahead = read_ahead_,
           arrival_time = stream_.arrival_time().value_or(Clock::now())](Duration min_delay) {
-    return Clock::now() - arrival_time >= min_delay &&
-           (owner.expired() || !IsSocketConnected(socket_descriptor));
+    if (Clock::now() - arrival_time < min_delay) return false;
+    if (owner.expired()) return true;
+    if (!read_ahead) return !IsSocketConnected(socket_descriptor);
+    // After a pause, this can run before the connection's thread has decrypted a close_notify.
+    // A client that does not pipeline sends nothing else while it waits.
+    const std::scoped_lock lock(read_ahead->mutex);
+    return !IsSocketConnected(socket_descriptor, !read_ahead->has_pipelined_input);
   };
 }
 

@@ -6,7 +6,7 @@ import re
 import socket
 import ssl
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from authorities import get_credential_flags, initialize_authority, read_token
@@ -61,21 +61,12 @@ def format_read(padding_bytes: int) -> str:
     return f"GET /livez HTTP/1.1\r\nHost: localhost\r\nPadding: x{'x' * padding_bytes}\r\n\r\n"
 
 
-# 200,000 bytes exceed the receive buffer, so their end arrives only after the pause.
-@pytest.mark.parametrize(
-    ("pauses_in_handshake", "read_count", "padding_bytes", "sends_fin"),
-    [
-        pytest.param(False, 0, 0, True, id="small"),
-        pytest.param(False, 0, 200_000, True, id="large"),
-        pytest.param(True, 0, 200_000, True, id="behind_handshake"),
-        pytest.param(False, 50, 0, True, id="behind_reads"),
-        pytest.param(False, 0, 0, False, id="small_with_close_notify"),
-        pytest.param(False, 0, 200_000, False, id="large_with_close_notify"),
-    ],
-)
-def test_abandoned_write_over_tls_is_dropped(
-    make_cluster, tmp_path, pauses_in_handshake, read_count, padding_bytes, sends_fin
-):
+def format_post(body: str, headers: dict[str, str]) -> str:
+    request = f"POST /v1/updates HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n"
+    return request + f"Authorization: {headers['Authorization']}\r\n\r\n{body}"
+
+
+def start_tls_cluster(make_cluster, tmp_path):
     authority = initialize_authority(tmp_path / "authority")
     cluster = make_cluster(2, ["--security-dir", authority / "hosts/localhost"], uses_proxy=False)
     cluster.node_flags = {0: ["--role", "log+forest+shard"], GATEWAY: ["--role", "gateway"]}
@@ -99,13 +90,32 @@ def test_abandoned_write_over_tls_is_dropped(
 
         return wait_for_result(try_request, f"node {node} answers {target}")
 
+    return cluster, context, headers, fetch_json
+
+
+# 200,000 bytes exceed the receive buffer, so their end arrives only after the pause.
+@pytest.mark.parametrize(
+    ("pauses_in_handshake", "read_count", "padding_bytes", "sends_fin"),
+    [
+        pytest.param(False, 0, 0, True, id="small"),
+        pytest.param(False, 0, 200_000, True, id="large"),
+        pytest.param(True, 0, 200_000, True, id="behind_handshake"),
+        pytest.param(False, 50, 0, True, id="behind_reads"),
+        pytest.param(False, 0, 0, False, id="small_with_close_notify"),
+        pytest.param(False, 0, 200_000, False, id="large_with_close_notify"),
+    ],
+)
+def test_abandoned_write_over_tls_is_dropped(
+    make_cluster, tmp_path, pauses_in_handshake, read_count, padding_bytes, sends_fin
+):
+    cluster, context, headers, fetch_json = start_tls_cluster(make_cluster, tmp_path)
+
     def format_write(cost):
         return json.dumps({"updates": [make_put(1, 1, 2, cost)]})
 
     fetch_json(GATEWAY, "/v1/tree")
     body = format_write(1) + " " * padding_bytes
-    write = f"POST /v1/updates HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n"
-    write += f"Authorization: {headers['Authorization']}\r\n\r\n{body}"
+    write = format_post(body, headers)
     address = "127.0.0.1", cluster.get_http_port(GATEWAY)
     with socket.create_connection(address, timeout=TIMEOUT_S) as connection:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
@@ -126,3 +136,37 @@ def test_abandoned_write_over_tls_is_dropped(
     cost = fetch_json(0, "/v1/links/1")["link"]["cost"]
     assert cost == "2", f"the abandoned write has overwritten cost=2 with cost={cost}"
     assert statuses == [b"200"] * read_count + [b"503"]
+
+
+def test_queued_write_is_dropped_after_close_notify_during_a_pause(make_cluster, tmp_path):
+    """After the pause, the thread that sends the writes races the one that decrypts the alerts."""
+    cluster, context, headers, fetch_json = start_tls_cluster(make_cluster, tmp_path)
+    address = "127.0.0.1", cluster.get_http_port(GATEWAY)
+    link_ids = range(100)
+
+    def format_write(link_ids, cost):
+        return json.dumps({"updates": [make_put(each, each, each + 1, cost) for each in link_ids]})
+
+    for _ in range(5):
+        fetch_json(GATEWAY, "/v1/tree")
+        with ExitStack() as connections:
+            clients = []
+            for _ in link_ids:
+                connection = connections.enter_context(socket.create_connection(address, TIMEOUT_S))
+                clients.append(client := TlsClient(connection, context))
+                client.send_requests(format_read(0))
+                client.receive_statuses(1)
+            cluster.pause_node(0)  # The writes wait for their majority check.
+            for link_id, client in zip(link_ids, clients):
+                client.send_requests(format_post(format_write([link_id], 1), headers))
+            time.sleep(0.08)
+            cluster.pause_node(GATEWAY)
+            cluster.resume_node(0)
+            for client in reversed(clients):
+                client.send_close_notify()
+            fetch_json(0, "/v1/updates", format_write(link_ids, 2))
+            time.sleep(0.5)
+            cluster.resume_node(GATEWAY)
+            for client in clients:
+                client.receive_statuses(1)
+        assert fetch_json(0, "/v1/tree")["total_cost"] == str(2 * len(link_ids))
