@@ -12,6 +12,7 @@ import pytest
 from authorities import get_credential_flags, initialize_authority, read_token
 from cluster_processes import TIMEOUT_S, run_command
 from fault_cluster import make_put, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 GATEWAY = 1
 
@@ -138,7 +139,13 @@ def test_abandoned_write_over_tls_is_dropped(
     assert statuses == [b"200"] * read_count + [b"503"]
 
 
-def test_queued_write_is_dropped_after_close_notify_during_a_pause(make_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "pipelined_count",
+    [0, pytest.param(1, marks=mark_known_issue("unread input can be a request", is_strict=False))],
+)
+def test_queued_write_is_dropped_after_close_notify_during_a_pause(
+    make_cluster, tmp_path, pipelined_count
+):
     """After the pause, the thread that sends the writes races the one that decrypts the alerts."""
     cluster, context, headers, fetch_json = start_tls_cluster(make_cluster, tmp_path)
     address = "127.0.0.1", cluster.get_http_port(GATEWAY)
@@ -158,7 +165,8 @@ def test_queued_write_is_dropped_after_close_notify_during_a_pause(make_cluster,
                 client.receive_statuses(1)
             cluster.pause_node(0)  # The writes wait for their majority check.
             for link_id, client in zip(link_ids, clients):
-                client.send_requests(format_post(format_write([link_id], 1), headers))
+                write = format_post(format_write([link_id], 1), headers)
+                client.send_requests(write + format_read(0) * pipelined_count)
             time.sleep(0.08)
             cluster.pause_node(GATEWAY)
             cluster.resume_node(0)
@@ -169,4 +177,5 @@ def test_queued_write_is_dropped_after_close_notify_during_a_pause(make_cluster,
             cluster.resume_node(GATEWAY)
             for client in clients:
                 client.receive_statuses(1)
-        assert fetch_json(0, "/v1/tree")["total_cost"] == str(2 * len(link_ids))
+        total_cost = fetch_json(0, "/v1/tree")["total_cost"]
+        check_promise(total_cost == str(2 * len(link_ids)), f"{total_cost=}")
