@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 from fault_cluster import wait_for_result
-from known_issues import check_promise, mark_known_issue
+from known_issues import check_promise
 from test_epoch_memory import BINARY_HEADERS, PUT, encode_updates
 
 NODES = range(5)
@@ -13,7 +13,6 @@ MAX_TRIAL_COUNT = 6
 LINK_COUNT = 100_000
 
 
-@mark_known_issue("its shards stay with a cell that refuses for 2.5 s", is_strict=False)
 def test_large_writes_continue_within_two_seconds(make_cluster):
     cluster = make_cluster(len(NODES), uses_proxy=False)
     generator = numpy.random.default_rng(1)

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr size_t kUpdateCount = 33'000;
 constexpr size_t kCutCount = 50;
 // A search can be lost with its cell, and a node can then have to search all three of its slots.
-constexpr Duration kSearchDuration = 150ms;
+constexpr Duration kSearchDuration = 200ms;
 
 // The first message of a stage, at which the nodes fail.
 struct Stage {
@@ -36,7 +36,9 @@ constexpr auto kStages = std::to_array<Stage>({
     {"Commit", [](const wire::Message& message) { return message.log().proposal().has_delta(); }},
 });
 
-enum class Failure : uint8_t { kPowerLoss, kRestart, kExit };
+// After kSlowRestart the forest replica loads for long too, and refuses its shards meanwhile.
+enum class Failure : uint8_t { kPowerLoss, kRestart, kExit, kSlowRestart };
+using Failures = std::map<NodeId, Failure>;
 
 class LargeEpochScenario : public Scenario {
  public:
@@ -64,10 +66,10 @@ class LargeEpochScenario : public Scenario {
             replicas[1]};
   }
 
-  // Returns the longer latency of the write in which `nodes` fail and of the next one.
-  Duration MeasureStall(const std::set<NodeId>& nodes, const Stage& stage, Failure failure) {
+  // Returns the longer latency of the write in which `failures` occur and of the next one.
+  Duration MeasureStall(const Failures& failures, const Stage& stage) {
     NodeId gateway = cluster().GetNodeCount() - 1;
-    while (nodes.contains(gateway)) --gateway;
+    while (failures.contains(gateway)) --gateway;
     const SessionId session = *Await<SessionId>(
         [&](auto callback) { client().CreateSession(gateway, std::move(callback)); });
     bool has_failed = false;
@@ -76,7 +78,8 @@ class LargeEpochScenario : public Scenario {
       const RequestId id = client().history().AddRequest(MakeUpdates(), session, sequence);
       cluster().SetMessageFilter([&](const Envelope& envelope) {
         if (stage.is_started_by(envelope.message) && !std::exchange(has_failed, true)) {
-          for (const NodeId node : nodes) world().Schedule({}, [=, this] { Fail(node, failure); });
+          for (const auto& [node, failure] : failures)
+            world().Schedule({}, [=, this] { Fail(node, failure); });
         }
         return Verdict::kDeliver;
       });
@@ -112,6 +115,7 @@ class LargeEpochScenario : public Scenario {
     machine.Start();
     // The slots load for longer than the forest.
     machine.SetComputationCost(Computation::kSlotSort, 5s);
+    if (failure == Failure::kSlowRestart) machine.SetComputationCost(Computation::kTreeChange, 5s);
   }
 };
 
@@ -133,8 +137,8 @@ class EpochFailoverTest : public testing::TestWithParam<Stage> {
     for (const NodeId first : nodes) {
       for (const NodeId second : nodes) {
         if (second < first || (second != first && !includes_pairs)) continue;
-        const Duration stall =
-            LargeEpochScenario(config).MeasureStall({first, second}, GetParam(), failure);
+        const Duration stall = LargeEpochScenario(config).MeasureStall(
+            {{first, failure}, {second, failure}}, GetParam());
         EXPECT_LT(stall / 1ms, 1000) << "first=" << first << " second=" << second;
       }
     }
@@ -153,9 +157,25 @@ TEST_P(EpochFailoverTest, TwoOfFiveNodes) {
   CheckFailures(MakeConfig(ChooseRoles(5)), Failure::kPowerLoss, /*includes_pairs=*/true);
 }
 
+TEST_P(EpochFailoverTest, RestartedCellBesideASecondFailure) {
+  const ClusterConfig config = MakeConfig(ChooseRoles(5));
+  for (NodeId first = 0; first < 5; ++first) {
+    for (NodeId second = 0; second < 5; ++second) {
+      for (const Failure failure : {Failure::kPowerLoss, Failure::kSlowRestart}) {
+        if (second == first || (failure == Failure::kSlowRestart && second < first)) continue;
+        const Duration stall = LargeEpochScenario(config).MeasureStall(
+            {{first, Failure::kSlowRestart}, {second, failure}}, GetParam());
+        EXPECT_LT(stall / 1ms, 1000)
+            << "first=" << first << " second=" << second << " failure=" << fmt::underlying(failure);
+      }
+    }
+  }
+}
+
 TEST_P(EpochFailoverTest, TwoOfThreeShardNodes) {
   LargeEpochScenario scenario(MakeConfig(MakeSeparateRoles(1, 3, 3)));
-  EXPECT_LT(scenario.MeasureStall({4, 5}, GetParam(), Failure::kPowerLoss) / 1ms, 1000);
+  const Failures failures = {{4, Failure::kPowerLoss}, {5, Failure::kPowerLoss}};
+  EXPECT_LT(scenario.MeasureStall(failures, GetParam()) / 1ms, 1000);
 }
 
 TEST_P(EpochFailoverTest, TwoNodesWithSeparateRoles) {

@@ -7,6 +7,8 @@ namespace {
 
 // After an import, a label request waits behind those of the cell's other slots.
 constexpr size_t kLabelQueueLength = 12;
+// Any two cells may have restarted.
+constexpr size_t kMaxListedCellCount = 3;
 
 }  // namespace
 
@@ -45,17 +47,17 @@ NodeId CellSelector::GetHomeCell() const {
              : layout.preferred_forests().front();
 }
 
-// A cell that refuses is at first the only one: it may be about to finish a bulk run, of which a
-// faster cell has dropped a part. The other replicas of each slot serve in other cells meanwhile.
 std::vector<NodeId> CellSelector::ListCells() {
   if (!cell_ || !FindReplica(service_.placement().forest(), *cell_)) cell_ = GetHomeCell();
   size_t count = 2;
   if (first_refusal_time_) {
     const Duration duration = service_.runtime().GetTime() - *first_refusal_time_;
-    count = 1 + std::min<size_t>(duration / service_.timeouts().GetCellRefusalTimeout(), 2);
+    const size_t timeout_count = duration / service_.timeouts().GetCellRefusalTimeout();
+    count = needs_same_cell_() ? std::min(1 + timeout_count, kMaxListedCellCount)
+                               : kMaxListedCellCount;
   }
   std::vector<NodeId> cells = service_.ListNearbyForests(SIZE_MAX);
-  if (count <= 2) {
+  if (count < kMaxListedCellCount) {
     std::erase(cells, *cell_);
     cells.insert(cells.begin(), *cell_);
   }

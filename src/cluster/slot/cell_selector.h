@@ -19,7 +19,9 @@ class CellSelector {
   // Loading slots also spread over the replicas that have no job in the epochs.
   enum class Homes : uint8_t { kCells, kAllForests };
 
-  CellSelector(ServiceContext& service, Homes homes) : service_(service), homes_(homes) {}
+  // While `needs_same_cell` returns true, a cell that refuses is left only after a timeout.
+  CellSelector(ServiceContext& service, Homes homes, std::function<bool()> needs_same_cell)
+      : service_(service), homes_(homes), needs_same_cell_(std::move(needs_same_cell)) {}
 
   // `request` is idempotent. Errors are paced, so the caller can retry at once.
   void Call(wire::Message request, Callback<CellReply> callback);
@@ -33,6 +35,7 @@ class CellSelector {
 
   ServiceContext& service_;
   const Homes homes_;
+  const std::function<bool()> needs_same_cell_;
   Balancer balancer_{service_.rpc(), service_.failure_monitor()};
   std::optional<NodeId> cell_;
   std::optional<NodeId> next_cell_;              // Replaces `cell_` at the next call.

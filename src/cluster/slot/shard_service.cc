@@ -29,8 +29,9 @@ constexpr int kMergeTimeoutPerSearch = 3;
 ShardService::ShardService(Runtime& runtime, NodeContext& context, SnapshotOrders& snapshot_orders)
     : Member(runtime, context),
       snapshot_orders_(snapshot_orders),
-      cells_(*this, CellSelector::Homes::kCells),
-      load_sources_(*this, CellSelector::Homes::kAllForests) {
+      cells_(*this, CellSelector::Homes::kCells, [this] { return HasStagedRun(); }),
+      // No epoch waits for a load.
+      load_sources_(*this, CellSelector::Homes::kAllForests, [] { return true; }) {
   PollCell();
 }
 
@@ -150,6 +151,12 @@ void ShardService::PollCell(bool has_missed_broadcast) {
   });
 }
 
+// A cell that refuses may be about to finish that run, of which a faster cell has dropped a part.
+bool ShardService::HasStagedRun() const {
+  return std::ranges::any_of(replicas_,
+                             [](const auto& entry) { return entry.second->HasStagedRun(); });
+}
+
 // The replicas are created after the first report.
 bool ShardService::LacksPrimarySlot() const {
   return active_slot_count_ == 0 || std::ranges::any_of(slot_order_, [this](Slot slot) {
@@ -198,6 +205,7 @@ void ShardService::FinishTask() {
 void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   const StageTimer work_timer(runtime(), work_duration_);
   ++received_message_count_;
+  sent_results_.DropResultsBefore(Epoch(work.base().epoch()));
   SpliceRun run(work.base());
   if (run.splices.empty() && run.epoch == last_run_.epoch && run.tour_hash == last_run_.tour_hash) {
     run.splices = std::move(last_run_.splices);
@@ -209,7 +217,8 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   for (int index = 0; index < work.slots_size(); ++index) {
     const wire::WorkReply::Slot& slot_work = work.slots(index);
     if (AdvanceReplica(run, slot_work) && slot_work.has_attempt_updates()) {
-      searches.push_back(PrepareSearch(work.attempt(), slot_work));
+      SlotSearch search = PrepareSearch(work.attempt(), slot_work);
+      if (!ResendResults(cell, search)) searches.push_back(std::move(search));
     }
     if (searches.empty() || (searches.size() == 1 && JoinsNextSearch(work, index, fragments)))
       continue;
@@ -256,6 +265,17 @@ ShardService::SlotSearch ShardService::PrepareSearch(const wire::AttemptId& atte
   search.result.set_slot(work.from().slot());
   search.result.set_is_from_secondary(work.from().is_secondary());
   return search;
+}
+
+bool ShardService::ResendResults(Address cell, const SlotSearch& search) {
+  // The other members of a merge wait for this one's search.
+  if (search.work.has_merge_members() || search.result.is_from_secondary()) return false;
+  std::vector<wire::SlotResult> results = sent_results_.TakeResults(search.result, cell.node);
+  for (wire::SlotResult& result : results) {
+    result.clear_path();
+    SendResult(cell, std::move(result));
+  }
+  return !results.empty();
 }
 
 void ShardService::SearchFork(Address cell, wire::SlotResult result,
@@ -363,6 +383,7 @@ void ShardService::MergeResult(Address cell, SlotSearch search, uint32_t fragmen
 }
 
 void ShardService::SendResult(Address cell, wire::SlotResult result) {
+  if (!result.is_from_secondary()) sent_results_.AddResult(result, cell.node);
   wire::Message message;
   *message.mutable_cluster()->mutable_slot_result() = std::move(result);
   last_result_bytes_ = message.ByteSizeLong();

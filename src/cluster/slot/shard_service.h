@@ -10,6 +10,7 @@
 #include "cluster/slot/merge_driver.h"
 #include "cluster/slot/payload_cache.h"
 #include "cluster/slot/search_queue.h"
+#include "cluster/slot/sent_results.h"
 #include "cluster/slot/slot_replica.h"
 #include "cluster/slot/slot_snapshot.h"
 #include "rpc/critical_path.h"
@@ -41,6 +42,7 @@ class ShardService : public Member {
   // The index of this node among them.
   std::optional<size_t> FindReplicaRank(Slot slot) const;
   void PollCell(bool has_missed_broadcast = false);
+  bool HasStagedRun() const;
   bool LacksPrimarySlot() const;
   // Monitors the nodes for which this one or its slots wait, until the next work reply.
   void WatchNodes(NodeId cell, const wire::WorkReply& work);
@@ -55,6 +57,8 @@ class ShardService : public Member {
   // Whether the slot at `index` is searched concurrently with the next one.
   bool JoinsNextSearch(const wire::WorkReply& work, int index, const Fragments& fragments) const;
   SlotSearch PrepareSearch(const wire::AttemptId& attempt, const wire::WorkReply::Slot& work);
+  // Returns false unless another cell has had the results of `search`.
+  bool ResendResults(Address cell, const SlotSearch& search);
   // These three complete and send the results.
   void SearchSlots(Address cell, std::vector<SlotSearch> searches, const Fragments& fragments,
                    bool splits_results);
@@ -77,6 +81,7 @@ class ShardService : public Member {
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime(), protocol()};
   SearchQueue secondary_searches_{runtime()};
+  SentResults sent_results_{runtime().GetMemoryLimitBytes()};
   std::list<NodeWatch> watches_;
   std::set<NodeId> watched_primaries_;
   CriticalPath work_path_;      // From the last work reply to the start of RunWork.

@@ -25,6 +25,7 @@ class SlotReplica {
   // Null while loading.
   LabelledStore* store() { return store_.get(); }
   void FillReport(wire::ReplicaReport& report) const;
+  bool HasStagedRun() const { return stager_.base_version().has_value(); }
   uint64_t GetStagedPutCount() const { return stager_.GetPutCount(); }
   uint64_t GetLinkCount() const { return store_ ? store_->links().GetLinkCount() : 0; }
   // `link_count` is that of all slots, with their staged puts.
