@@ -21,6 +21,7 @@ from api_client import ApiClient, open_connection
 from cluster_processes import Cluster, wait_until
 
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "term": signal.SIGTERM}
+SIGNALS["restart"] = signal.SIGKILL  # The first node starts again at once, with an empty directory.
 WRITER_COUNT = 2
 PHASE_DURATION_S = 1.5
 # The keys of the costs from 1 to below 10 (docs/formats.md).
@@ -55,7 +56,7 @@ def create_bodies(options: argparse.Namespace) -> list[bytes]:
 
 
 def measure_stalls(
-    cluster: Cluster, bodies: list[bytes], node_ids: Sequence[int], signal_number: int
+    cluster: Cluster, bodies: list[bytes], node_ids: Sequence[int], fault: str
 ) -> tuple[float, float]:
     """Returns the longest intervals that end before and after the signals, in seconds."""
     endpoint = cluster.endpoints[random.choice(list(set(range(cluster.node_count)) - {*node_ids}))]
@@ -80,7 +81,12 @@ def measure_stalls(
         time.sleep(PHASE_DURATION_S * random.uniform(0.7, 1))
         failure_time = time.monotonic()
         for node_id in node_ids:
-            os.kill(cluster.nodes[node_id]["pid"], signal_number)
+            if fault == "restart" and node_id == node_ids[0]:
+                cluster.kill_node(node_id)
+                cluster.empty_data_directory(node_id)
+                cluster.restart_node(node_id)
+            else:
+                os.kill(cluster.nodes[node_id]["pid"], SIGNALS[fault])
             time.sleep(random.choice([0, random.uniform(0, 0.3)]))
         end_time = time.monotonic() + PHASE_DURATION_S
         wait_until(lambda: times[-WRITER_COUNT - 1] > end_time, "the writes continue")
@@ -97,7 +103,7 @@ def time_failures(cluster: Cluster, options: argparse.Namespace) -> None:
     import_graph(cluster.endpoints[0], options.sites, options.links)
     bodies = create_bodies(options)
     node_sets = [
-        node_ids
+        random.sample(node_ids, count)
         for count in range(1, 3 if cluster.node_count >= 5 else 2)
         for node_ids in itertools.combinations(range(cluster.node_count), count)
     ]
@@ -107,11 +113,11 @@ def time_failures(cluster: Cluster, options: argparse.Namespace) -> None:
             client.wait_until_healthy()
             status = client.fetch_json("/v1/status")
             jobs = [job for job in ("leader", "coordinator") if status[job] in node_ids]
-            before_s, after_s = measure_stalls(cluster, bodies, node_ids, SIGNALS[fault])
+            before_s, after_s = measure_stalls(cluster, bodies, node_ids, fault)
             max_stall_s = max(max_stall_s, after_s)
             label = " ".join([fault, str(list(node_ids)), *jobs])
             print(f"{label:<36}{1e3 * before_s:>8.0f} ms{1e3 * after_s:>8.0f} ms", flush=True)
-            for node_id in node_ids:
+            for node_id in node_ids[1:] if fault == "restart" else node_ids:
                 if fault == "pause":
                     os.kill(cluster.nodes[node_id]["pid"], signal.SIGCONT)
                 else:

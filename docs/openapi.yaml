@@ -1515,3 +1515,9 @@ components:
               description: >-
                 Only with memory_full. True if a smaller request can succeed, and false if a node
                 is full.
+            committed_version:
+              type: integer
+              minimum: 1
+              description: >-
+                Only with outcome_unknown. The log has committed the write, and it ends at this
+                version. Reads include it once its epoch has committed.

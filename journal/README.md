@@ -382,6 +382,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
+- [bug-overload-times-out-writes](bug-overload-times-out-writes.md): Accepted writes got 504 in an overload
+- [bug-finalization-precedes-epoch](bug-finalization-precedes-epoch.md): The protocol version rose before the epoch of a new leader's inherited writes
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
 - [bug-open-source-hangs-at-exit](bug-open-source-hangs-at-exit.md): A Python program with an open source never exited
 - [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
@@ -482,7 +484,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
-- [bug-restarted-cell-stalls-writes](bug-restarted-cell-stalls-writes.md): A coordinator that restarts beside a dead leader stalls large writes (open)
+- [bug-restarted-cell-stalls-writes](bug-restarted-cell-stalls-writes.md): A coordinator that restarted beside a dead leader stalled large writes
 - [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery
 - [bug-restore-exceeds-small-memory-limit](bug-restore-exceeds-small-memory-limit.md): A restore took a very small node beyond its memory limit
 - [bug-restore-holds-replaced-links](bug-restore-holds-replaced-links.md): A backup from after a reload did not fit into an equal cluster

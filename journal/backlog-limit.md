@@ -12,7 +12,7 @@ The log refused writes while over 1,000,000 updates awaited their epoch. That co
 | Refuse while the oldest waiting update is older than 5 s | A burst is admitted whole before it ages: 4M updates are 40 s at 100,000 updates/s |
 | **As many updates as the epochs of the last 8 s have covered** | After idleness, a stall or an election, nothing is measured |
 
-The last is used, with a lower bound of five times `--max-epoch-updates` for its weak case. That is the former 1,000,000 by default,
+The last was chosen, with a lower bound of five times `--max-epoch-updates` for its weak case. That is the former 1,000,000 by default,
 so no default cluster refuses earlier than before. `--max-backlog-updates` remains as the bound on memory.
 
 `BacklogOfALongOverloadDrainsWithinSeconds` overloads small epochs for 40 s. Twelve seconds later 18,057 updates waited
@@ -25,6 +25,4 @@ Review found a second cost. A forest replica counted the backlog against its 96 
 An overload then left two epochs, so a shard three epochs behind reloaded its slot, and such a watch ended. The backlog now
 counts up to a third of the limit, which is what the former 1,000,000 updates took. This was shown by a unit test, not on machines.
 
-**Open.** Both the 8 s and the lower bound can exceed the write timeout of 4.5 s, so accepted writes get 504 without any failure. That showed on one
-node with default limits under 48 writers of 50,000 puts each, on a busy machine. `tests/regression/test_overload.py` (`xfail`) uses slow syncs and
-`--max-epoch-updates 1` instead, and so reaches the lower bound: about 18 of its 22 accepted writes get 504, and none does with the default epoch size.
+Both the 8 s and the lower bound exceeded the write timeout, so [the limit is now lower](bug-overload-times-out-writes.md).

@@ -35,7 +35,7 @@ Before the fix the longest after SIGKILL was 2,618 ms.
 On 12 such nodes, with every update repricing one of 600,000 links, acknowledgements were already up to 500 ms apart without a failure. The three failures that included the leader stalled writes for
 895, 967 and **1,113 ms**, and the other 25 for at most 717. The leader's were not traced. A write without a session must be sent again after the election, and then passes every stage.
 
-**What remains** is computation. A search that was sent to a dead cell is repeated, and a node can have to search all three of its slots in turn. With searches of 200 ms, that took 1,094 ms in the simulator.
+**What remains** is computation. A search that was sent to a dead cell is repeated, and a node can have to search all three of its slots in turn. With searches of 200 ms, that took 1,094 ms in the simulator, until [the result was kept](bug-restarted-cell-stalls-writes.md#a-search-was-repeated-after-its-cell-had-died).
 
 **Tests.** `EpochFailoverTest` fails each role and each pair at six stages of an epoch, with searches of 150 ms. Before the fix, 75 of 267 such cases stalled for 1 s or more, and now the longest takes 876 ms.
 `FailureMonitorTest.EarlierMessagesDoNotRevokeAnAnnouncedExit`.

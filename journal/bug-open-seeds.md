@@ -21,11 +21,11 @@ forced history, while the incident still counted that list as uncommitted. It no
 
 **Cost.** None measured.
 
-## Two failures in 80,000 seeds (open)
+## Two failures in 80,000 seeds
 
 The seeds 91000000 to 91009999 ran in each of eight modes, nine tenths of them with 13fdfea8.
 
 | Seed | Failure | What is known |
 |---|---|---|
 | `--old-disks` 91008857 | The plan of a recovery is refused: no survivor has a checkpoint of slot 3 that the log continues. | Fixed. The refusal was right, and the [simulated operator chose the wrong log](bug-repeated-plan-chooses-old-log.md). |
-| `--liveness --repairs` 91009004 | The read index is four versions above the last epoch, which `CheckReadIndex` forbids at protocol version 7. | A leader changed during the rise of the version. By reading, it began at the end of its log as version 6 requires, so reads wait for one epoch. |
+| `--liveness --repairs` 91009004 | The read index is four versions above the last epoch, which `CheckReadIndex` forbids at protocol version 7. | Fixed. The [finalization preceded the epoch](bug-finalization-precedes-epoch.md) of a new leader's inherited writes. |

@@ -310,7 +310,7 @@ fastest read replica, never to the last one, and a dropped node is not assigned 
 | `AttemptTest` is deleted | Coverage and late slots moved to `ScatterGather`, whose tests have them |
 | `ReplayMemoryTest` delays only the two compaction lanes by up to 2 s, instead of every lane | Deltas are now applied on lanes too. With all of them delayed, the replay was slow whether or not it waited for a rebuild, and took over 100 s. The limits are unchanged, and the test fails without the wait |
 | The mutation `prepared_delta_not_compared` runs with `--competing-deltas` | Replicas now commit a prepared delta themselves, so only 3 of 2,000 default seeds discard one, against 308 with that flag |
-| With `--old-disks`, the workload starts no write while the harness retries its own write after an unknown outcome, if the backlog exceeds 20 epochs. With a smaller backlog the step is unchanged | The step required an acknowledgement within one call, behind a [backlog that kept growing](speculative-epochs.md#what-the-executors-cost-a-small-epoch), which nothing promises. It failed in 5 of 2,200 seeds. It still requires an acknowledgement within 30 s, so the backlog must drain by then; it no longer tests that under new writes. Retrying one request of a session instead fixed one of four seeds: such retries were refused, or their session expired |
+| With `--old-disks`, the workload starts no write while the harness retries its own write after an unknown outcome, if the backlog exceeds 20 epochs. With a smaller backlog the step is unchanged | The step required an acknowledgement within one call, behind a [backlog that kept growing](speculative-epochs.md#what-the-executors-cost-a-small-epoch), which nothing promises. It failed in 5 of 2,200 seeds. It still requires an acknowledgement within 30 s, so the backlog must drain by then; it no longer tests that under new writes. Retrying one request of a session instead fixed one of four seeds: such retries were refused, or their session expired. **Since restored**, with [a lower backlog limit](bug-overload-times-out-writes.md) |
 | The tests of epochs on uncommitted deltas are deleted | [That mechanism was left out](speculative-epochs.md#why-speculation-was-left-out). `CellTest` and `CoordinatorTest` now assert that nothing runs on such a delta |
 
 ## Unused functions

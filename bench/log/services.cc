@@ -17,7 +17,7 @@ class MemberService : public Service, RecoveryAuthority {
   MemberService(Runtime& runtime, const Config& config)
       : rpc_(runtime),
         log_(rpc_, monitor_, witness_, *this, MakeFoundingMembers(config.ListMembers()), {},
-             {.min_backlog_limit_updates = UINT32_MAX,
+             {.burst_backlog_updates = UINT32_MAX,
               .max_backlog_updates = UINT32_MAX,
               .acknowledges_before_epoch = true,
               .relay = config.relay}) {}

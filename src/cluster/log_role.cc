@@ -34,7 +34,8 @@ LogOptions GetLogOptions(NodeContext& context, NodeId node_id) {
     // The log's cached end must fit into the margin of a full node.
     log.segment_bytes = std::min(log.segment_bytes, GetMaxLogCacheBytes(node.memory_bytes()));
   }
-  log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
+  log.burst_backlog_updates = options.burst_backlog_epochs * options.max_epoch_updates;
+  log.call_timeout = options.timeouts.call_timeout;
   log.scrub_interval = options.checkpoint_interval;
   log.relay = GetRelayOptions(context, node_id);
   return log;

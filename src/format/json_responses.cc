@@ -345,6 +345,7 @@ std::string GetErrorCodeName(wire::ErrorCode code) {
 std::string FormatError(const Error& error) {
   json::object fields = {{"code", GetErrorCodeName(error.code)}, {"message", error.message}};
   if (error.is_size_refusal) fields["is_size_refusal"] = *error.is_size_refusal;
+  if (error.committed_version) fields["committed_version"] = *error.committed_version;
   return fmt::format("{{\"error\":{}}}\n", json::serialize(fields));
 }
 

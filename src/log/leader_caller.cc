@@ -88,13 +88,20 @@ void LeaderCaller::SendCall(LeaderCall call) {
   balancer_.Call(std::move(call.request), std::move(policy), std::move(complete_call));
 }
 
-// The next leader acknowledges it at its epoch, without a second append.
+// This or the next leader acknowledges it at its epoch, without a second append.
 void LeaderCaller::AwaitCommittedWrite(const wire::CommittedWrite& write, TimePoint start_time,
                                        Callback<wire::Message> callback) {
   LeaderCall call{.start_time = start_time};
   *call.request.mutable_log()->mutable_proposal()->mutable_committed_write() = write;
-  call.callback = [callback = std::move(callback)](Result<wire::Message> reply) {
-    callback(reply ? std::move(reply) : MakeUnknownOutcomeError(reply.error()));
+  call.callback = [version = write.last_version(),
+                   callback = std::move(callback)](Result<wire::Message> reply) {
+    // That code comes from a leader after a recovery, or from a further call of this function.
+    if (reply || reply.error().code == wire::OUTCOME_UNKNOWN) return callback(std::move(reply));
+    callback(Error{.code = wire::OUTCOME_UNKNOWN,
+                   .message = fmt::format("the write is committed at version {}, and becomes "
+                                          "visible with its epoch, which is overdue: {}",
+                                          version, reply.error().message),
+                   .committed_version = version});
   };
   SendCall(std::move(call));
 }

@@ -73,9 +73,11 @@ struct LogOptions {
   // The size at which a segment is closed, and the size of the in-memory tail of the log.
   uint64_t segment_bytes = 64 << 20;
   // Writes are refused while too many updates await their epoch. The limit follows the rate of the
-  // epochs (log/backlog_limit.h) between these bounds, of which the upper one takes precedence.
-  uint64_t min_backlog_limit_updates = 1'000'000;
+  // epochs, and is the first value while that is unknown (log/backlog_limit.h). The second value
+  // bounds the memory, and takes precedence.
+  uint64_t burst_backlog_updates = 400'000;
   uint64_t max_backlog_updates = 4'000'000;
+  Duration call_timeout = std::chrono::milliseconds(4500);  // A node uses that of its Timeouts.
   // Acknowledges a write at its own commit, which saves it the duration of one to two epochs. Off
   // because nothing then bounds the time until it is visible. It is for tests of a log without a
   // forest. See journal/acknowledgement-rule.md.

@@ -1,6 +1,7 @@
 #include "log/reply_queue.h"
 
 #include "log/messages.h"
+#include "log/read_server.h"
 #include "log/version_gap.h"
 #include "rpc/timeouts.h"
 
@@ -15,6 +16,18 @@ wire::Message MakeWriteReply(VersionRange versions) {
   wire::ProposalReply& reply = *message.mutable_log()->mutable_proposal_reply();
   reply.set_first_version(versions.first.value);
   reply.set_last_version(versions.last.value);
+  return message;
+}
+
+// The caller then awaits the acknowledgement by these versions, instead of resending the updates.
+wire::Message MakeCommittedWriteRedirect(const wire::LeaderHint& hint, VersionRange versions,
+                                         const LogState& committed) {
+  wire::Message message = MakeRedirect(hint, /*is_outcome_unknown=*/true);
+  wire::CommittedWrite& write =
+      *message.mutable_log()->mutable_redirect()->mutable_committed_write();
+  write.set_first_version(versions.first.value);
+  write.set_last_version(versions.last.value);
+  write.set_forced_recovery_count(committed.forced_recovery_count());
   return message;
 }
 
@@ -55,9 +68,12 @@ void ReplyQueue::HandleCommitRecord() {
 }
 
 void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
-  const TimePoint deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout +
+  const TimePoint now = rpc_.runtime().GetTime();
+  const TimePoint deadline = now + Timeouts::kMaxCallTimeout +
                              Timeouts::GetLargeRequestAllowance(versions.last - versions.first + 1);
-  writes_.emplace(versions.last, PendingWrite{caller, versions.first, deadline});
+  // An admitted backlog drains in half of the timeout (log/backlog_limit.h).
+  const TimePoint overdue_time = now + options_.call_timeout * 2 / 3;
+  writes_.emplace(versions.last, PendingWrite{caller, versions.first, overdue_time, deadline});
 }
 
 void ReplyQueue::ConfirmBulkWrite(const Caller& caller, VersionRange versions,
@@ -162,6 +178,18 @@ void ReplyQueue::SendFinalReplies(const LogState& committed) {
   }
 }
 
+void ReplyQueue::RedirectOverdueWrites(const LogState& committed) {
+  const TimePoint now = rpc_.runtime().GetTime();
+  std::erase_if(writes_, [&](const auto& entry) {
+    const auto& [last_version, write] = entry;
+    if (now < write.overdue_time || last_version > committed.last_header().version) return false;
+    rpc_.Reply(write.caller,
+               MakeCommittedWriteRedirect(MakeLeaderHint(raft_),
+                                          {write.first_version, last_version}, committed));
+    return true;
+  });
+}
+
 void ReplyQueue::DropExpiredRequests() {
   const TimePoint now = rpc_.runtime().GetTime();
   std::erase_if(writes_, [&](const auto& write) { return write.second.deadline < now; });
@@ -185,15 +213,10 @@ void ReplyQueue::RedirectAll(const wire::LeaderHint& hint, const LogState& commi
     rpc_.Reply(pending.caller, MakeRedirect(hint, pending.is_outcome_unknown));
   }
   for (const auto& [last_version, write] : writes_) {
-    wire::Message message = MakeRedirect(hint, /*is_outcome_unknown=*/true);
-    if (last_version <= committed.last_header().version) {
-      wire::CommittedWrite& committed_write =
-          *message.mutable_log()->mutable_redirect()->mutable_committed_write();
-      committed_write.set_first_version(write.first_version.value);
-      committed_write.set_last_version(last_version.value);
-      committed_write.set_forced_recovery_count(committed.forced_recovery_count());
-    }
-    rpc_.Reply(write.caller, std::move(message));
+    rpc_.Reply(write.caller, last_version <= committed.last_header().version
+                                 ? MakeCommittedWriteRedirect(
+                                       hint, {write.first_version, last_version}, committed)
+                                 : MakeRedirect(hint, /*is_outcome_unknown=*/true));
   }
   for (const auto* queue : {&reads_, &majority_checks_}) {
     for (const PendingRead& pending : *queue) {

@@ -54,6 +54,9 @@ class ReplyQueue {
   void ConfirmMajority(const Caller& caller, uint64_t round);
 
   void SendFinalReplies(const LogState& committed);
+  // Redirects the committed writes that may miss their timeout to this leader. That tells their
+  // gateways the versions, which a client then gets instead of an unknown outcome.
+  void RedirectOverdueWrites(const LogState& committed);
   // Forgets the writes and reads whose clients have stopped waiting.
   void DropExpiredRequests();
   // For the end of the term.
@@ -77,6 +80,7 @@ class ReplyQueue {
   struct PendingWrite {
     Caller caller;
     Version first_version;
+    TimePoint overdue_time;
     TimePoint deadline;
   };
   struct PendingRead {

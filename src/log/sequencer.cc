@@ -99,10 +99,10 @@ void Sequencer::ProposeTruncation(Version version, Epoch epoch, uint64_t placeme
 
 void Sequencer::HandleTick() {
   const LogState& tail = UpdateTailState();
-  backlog_limit_.RecordProgress(rpc_.runtime().GetTime(), tail.last_header().epoch_version);
   if (raft_.IsTransferringLeadership() || raft_.MustYieldToFollowers()) RefuseQueuedWrites();
   HandleQueuedWrites();
   RefuseExpiredEarlyWrites();
+  replies_.RedirectOverdueWrites(committed_);
   AdvanceSourceReplay();
   if (bulk_admission_.backoff_end_time() > tail.catalog().next_bulk_run_time()) {
     wire::CatalogRequest request;
@@ -287,8 +287,18 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
     const bool is_bulk_delta = delta.payload().starts_with(kBulkDeltaMarker);
     AppendEntry(header, std::move(*delta.mutable_payload()));
     bulk_admission_.RecordDelta(header, is_bulk_delta);
+    RecordEpochRate(last.epoch_version, header);
   }
   replies_.ReplyAfterCommit(caller, MakeProposalReply());
+}
+
+void Sequencer::RecordEpochRate(Version base_version, const LogHeader& delta) {
+  base_version = std::max(base_version, GetGapEnd(tail_.restore().lost_versions()));
+  if (delta.epoch_version <= base_version) return;
+  const RaftLog& log = raft_.log();
+  backlog_limit_.RecordEpoch(delta.epoch_version - base_version,
+                             GetLogHeader(log, FindFirstIndexAfter(log, base_version)).log_time,
+                             delta.log_time);
 }
 
 // The proposer has read committed entries. A deposed leader can have other entries with their

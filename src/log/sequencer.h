@@ -108,6 +108,7 @@ class Sequencer {
   void EvictSessions();
   void RecordLogTime();
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
+  void RecordEpochRate(Version base_version, const LogHeader& delta);
   bool HasCommittedInputs(const wire::DeltaRecord& delta) const;
   void ResumeEarlyDelta();
 

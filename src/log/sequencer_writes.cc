@@ -204,8 +204,8 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
   const Version gap_end = GetGapEnd(tail_.restore().lost_versions());
   const uint64_t backlog_updates = last.version - std::max(last.epoch_version, gap_end);
   const uint64_t max_update_count = std::min(
-      backlog_limit_.GetMaxUpdateCount(),
-      bulk_admission_.IsRunOpen() ? UINT64_MAX : options_.put_limit.max_backlog_update_count);
+      {backlog_limit_.GetUpdateLimit(GetLogTime()) - 1, options_.max_backlog_updates,
+       bulk_admission_.IsRunOpen() ? UINT64_MAX : options_.put_limit.max_backlog_update_count});
   // A run's puts await its one epoch, and so does the write that ends it.
   if (backlog_updates > max_update_count &&
       !(bulk_admission_.IsRunOpen() &&
@@ -274,7 +274,7 @@ void Sequencer::AcknowledgeCommittedWrite(const Caller& caller, const wire::Comm
   if (write.forced_recovery_count() != UpdateTailState().forced_recovery_count()) {
     return rpc_.ReplyWithError(
         caller,
-        {wire::UNAVAILABLE, fmt::format("a recovery may have lost version {}", versions.last)});
+        {wire::OUTCOME_UNKNOWN, fmt::format("a recovery may have lost version {}", versions.last)});
   }
   replies_.AcknowledgeWrite(caller, versions);
 }

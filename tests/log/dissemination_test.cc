@@ -70,8 +70,7 @@ class DisseminationTest : public testing::TestWithParam<uint32_t> {
     return cluster.world().GetTime() - start_time;
   }
 
-  LogCluster cluster{5,
-                     {.min_backlog_limit_updates = UINT32_MAX, .acknowledges_before_epoch = true}};
+  LogCluster cluster{5, {.burst_backlog_updates = UINT32_MAX, .acknowledges_before_epoch = true}};
   const NodeId leader = cluster.WaitForLeader();
   const NodeId follower = cluster.GetOtherMember(leader);
   std::vector<NodeId> subscribers;

@@ -101,7 +101,10 @@ WriteRequest MakeSessionWrite(SessionId session, uint64_t sequence, uint32_t upd
   return request;
 }
 
-LogOptions MakeOptionsWithoutEpochs() { return {.acknowledges_before_epoch = true}; }
+// No epoch raises the backlog limit, so it starts above 1,000,000 updates.
+LogOptions MakeOptionsWithoutEpochs() {
+  return {.burst_backlog_updates = 1'000'001, .acknowledges_before_epoch = true};
+}
 
 void throw_exception_from_error(const Error& error, const boost::source_location&) {
   throw std::runtime_error(fmt::format("{}: {}", wire::ErrorCode_Name(error.code), error.message));

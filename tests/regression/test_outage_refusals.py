@@ -28,6 +28,24 @@ def test_write_is_refused_without_a_replica(make_cluster, own_roles, other_roles
     assert cluster.send_updates(0, make_put(3, 3, 4, 1))[1].get("version") == version + 1
 
 
+@pytest.mark.parametrize(
+    "own_roles, other_role", [("log+shard", "forest"), ("log+forest", "shard")]
+)
+def test_write_directly_after_the_loss_has_a_known_outcome(make_cluster, own_roles, other_role):
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {0: ["--role", own_roles], 1: ["--role", other_role]}
+    cluster.start_and_wait(range(2))
+    version = cluster.put_link(0, 1)
+    cluster.kill_nodes([1])
+    status, reply = cluster.send_updates(0, make_put(2, 2, 3, 1))
+    if status != 503:
+        version += 1
+        assert (status, reply["error"].get("committed_version")) == (504, version), reply
+
+    cluster.start_and_wait(range(2))
+    assert cluster.send_updates(0, make_put(3, 3, 4, 1))[1].get("version") == version + 1
+
+
 def test_status_is_unavailable_while_the_disks_of_the_majority_hang(make_cluster, tmp_path):
     cluster = make_cluster(4, flags=["--log-members", 3], uses_proxy=False)
     for node in range(4):

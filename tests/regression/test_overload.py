@@ -5,13 +5,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import make_put
-from known_issues import check_promise, mark_known_issue
+from known_issues import check_promise
 
 WRITER_COUNT = 30
-LOAD_DURATION_S = 10  # The backlog limit follows the epochs of the last 8 s.
+LOAD_DURATION_S = 10
 
 
-@mark_known_issue("the backlog may take longer to drain than the write timeout", is_strict=False)
 def test_overload_causes_no_unknown_outcome(make_cluster, tmp_path):
     """Slow syncs and small epochs limit the throughput, whatever the speed of the machine."""
     cluster = make_cluster(1, ["--max-epoch-updates", 1], uses_proxy=False)

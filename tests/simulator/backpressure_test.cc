@@ -193,7 +193,7 @@ TEST(BackpressureTest, LinearizableReadDoesNotWaitForUnacknowledgedBacklog) {
 TEST(BackpressureTest, AcknowledgedWritesStayFreshWhenEpochsAreSmall) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.max_epoch_updates = 1;
-  config.options.min_backlog_limit_epochs = 1'000'000;  // All writes are admitted.
+  config.options.burst_backlog_epochs = 1'000'000;  // All writes are admitted.
   Scenario scenario(config);
   scenario.world().network().options().max_latency = 10ms;
   scenario.StartWrites(0, 500);
@@ -217,6 +217,25 @@ TEST(BackpressureTest, BacklogOfALongOverloadDrainsWithinSeconds) {
   EXPECT_GT(bounds.last_version - bounds.last_epoch_version, 100);
   scenario.world().RunFor(12s);
   EXPECT_EQ(bounds.last_version - bounds.last_epoch_version, 0);
+}
+
+TEST(BackpressureTest, OverloadCausesNoUnknownOutcome) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
+  config.options.max_epoch_updates = 1;
+  Scenario scenario(config);
+  scenario.world().network().options().max_latency = 20ms;
+  std::map<std::optional<wire::ErrorCode>, int> counts;
+  // 100 requests/s for 20 s are several times what the epochs take.
+  for (int request = 0; request < 2000; ++request) {
+    scenario.client().Write(
+        0, scenario.client().history().AddRequest(scenario.generator().DrawUpdates()),
+        [&](const Result<VersionRange>& versions) { ++counts[GetErrorCode(versions)]; });
+    scenario.world().RunFor(10ms);
+  }
+  scenario.world().RunFor(5s);
+  EXPECT_GT(counts[std::nullopt], 100);
+  EXPECT_GT(counts[wire::OVERLOADED], 1000);
+  EXPECT_EQ(counts[wire::OUTCOME_UNKNOWN], 0);
 }
 
 TEST(BackpressureTest, StalledEpochsRefuseWrites) {

@@ -277,7 +277,7 @@ class MissingDeltaScenario : public RecoveryScenario {
   static ClusterConfig MakeConfig(uint32_t protocol_version) {
     ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 2));
     config.options.max_epoch_updates = 1;
-    config.options.min_backlog_limit_epochs = 10'000;
+    config.options.burst_backlog_epochs = 10'000;
     config.options.checkpoint_interval_updates = 2;
     config.protocol_version = protocol_version;
     return config;

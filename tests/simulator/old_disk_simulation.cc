@@ -126,7 +126,7 @@ void OldDiskSimulation::WaitUntilMapIsStable() {
 
 void OldDiskSimulation::CommitRandomRequests() {
   for (uint64_t request_count = random_.DrawBetween(1, 4); request_count > 0; --request_count) {
-    bed_.CommitUpdatesUnderLoad(generator_.DrawUpdates(), workload_);
+    bed_.CommitUpdates(generator_.DrawUpdates());
   }
 }
 

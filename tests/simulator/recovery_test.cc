@@ -210,7 +210,7 @@ TEST(RecoveryTest, PeerCheckpointAheadOfTheLogIsNotLoaded) {
 TEST(RecoveryTest, StatusIsNotHealthyUntilInheritedBacklogIsReadable) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.max_epoch_updates = 1;
-  config.options.min_backlog_limit_epochs = 1'000'000;  // All writes are admitted.
+  config.options.burst_backlog_epochs = 1'000'000;  // All writes are admitted.
   Scenario scenario(config);
   scenario.world().network().options().max_latency = 10ms;
   scenario.StartWrites(0, 500);

@@ -100,22 +100,6 @@ Version TestBed::CommitUpdates(const std::vector<Update>& updates) {
   return RetryUntilSuccess<VersionRange>(attempt).last;
 }
 
-Version TestBed::CommitUpdatesUnderLoad(const std::vector<Update>& updates, Workload& workload) {
-  // On the slowest simulated machines this many epochs take 1.5 s, the shortest call timeout.
-  constexpr uint64_t kOverloadEpochCount = 20;
-  const auto attempt = [&] {
-    Result<VersionRange> versions =
-        Write(DrawUnpausedNode(), client_.history().AddRequest(updates));
-    const auto& bounds = monitor_.status().bounds;
-    const bool is_overloaded = bounds.last_version - bounds.last_epoch_version >
-                               kOverloadEpochCount * cluster_.config().options.max_epoch_updates;
-    if (versions || (versions.error().code == wire::OUTCOME_UNKNOWN && is_overloaded))
-      workload.SetWritesPaused(!versions);
-    return versions;
-  };
-  return RetryUntilSuccess<VersionRange>(attempt).last;
-}
-
 TreeSnapshot TestBed::ReadTree() {
   return RetryUntilSuccess<TreeSnapshot>([&] { return Export(DrawUnpausedNode()); });
 }

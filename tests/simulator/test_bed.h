@@ -46,10 +46,6 @@ class TestBed {
   void RejoinNode(NodeId node);
   // These retry at random nodes until they succeed. `updates` must be idempotent.
   Version CommitUpdates(const std::vector<Update>& updates);
-  // `workload` may send more than the epochs take, and no write is acknowledged behind a backlog
-  // that outlasts its call. So from an unknown outcome behind such a backlog until the
-  // acknowledgement, it starts no write.
-  Version CommitUpdatesUnderLoad(const std::vector<Update>& updates, Workload& workload);
   TreeSnapshot ReadTree();
   // Deletes the tree's links until the graph is empty. Every stored link enters the tree on the
   // way, so this compares the whole state of the shards with the model.

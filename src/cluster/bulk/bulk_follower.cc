@@ -9,6 +9,8 @@ namespace {
 
 // A slot that falls behind the feed makes a log member decode the whole run for it.
 constexpr uint64_t kFeedBytesPerQueuedPut = 16;
+// Of a run that ordinary epochs apply, whose length the log has not limited.
+constexpr uint64_t kMaxReadAheadEpochCount = 5;
 
 std::string EncodeBulkDelta(const Forest& forest) {
   return kBulkDeltaMarker + std::string(GetStructBytes(forest.GetView()->GetTourHash()));
@@ -33,7 +35,7 @@ void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const
   const ClusterOptions& options = service_.options();
   if (has_unlimited_backlog_ && request.after_version >= required_version_ &&
       request.after_version - view.GetVersion() >
-          options.min_backlog_limit_epochs * options.max_epoch_updates) {
+          kMaxReadAheadEpochCount * options.max_epoch_updates) {
     request.through_version = request.after_version;
   }
 }

@@ -3,6 +3,7 @@
 #include "cluster/control/bulk_version_limit.h"
 #include "cluster/control/replica_condition.h"
 #include "cluster/topology/cell_layout.h"
+#include "cluster/topology/protocol_upgrade.h"
 #include "graph/check.h"
 #include "log/messages.h"
 #include "log/put_admission.h"
@@ -428,6 +429,10 @@ bool ControlProtocol::AdmitAdminRequest(const Caller& caller, const wire::AdminR
     }
     return false;
   }
+  if (const std::optional<Error> refusal = CheckInheritedWrites(request)) {
+    context_.SendReply(caller, *refusal);
+    return false;
+  }
   if (request.action() == wire::AdminRequest::SET_ROLES) {
     for (const NodeId node : request.nodes()) {
       requested_targets_.insert({node, ServiceKind::kGateway});
@@ -437,13 +442,29 @@ bool ControlProtocol::AdmitAdminRequest(const Caller& caller, const wire::AdminR
   return true;
 }
 
+// A leader of release 0.2.0 may have revealed these writes, and after the finalization no leader
+// raises its read index for them.
+std::optional<Error> ControlProtocol::CheckInheritedWrites(
+    const wire::AdminRequest& request) const {
+  if (request.action() != wire::AdminRequest::FINALIZE_UPGRADE ||
+      request.protocol_version() <= GetProtocolVersion(*context_.placement) ||
+      context_.bounds.last_epoch_version >= inherited_version_) {
+    return std::nullopt;
+  }
+  return Error{wire::UNAVAILABLE,
+               fmt::format("the finalization awaits the epoch of version {}, which precedes the "
+                           "last change of the log's leader",
+                           inherited_version_)};
+}
+
 void ControlProtocol::CompleteAdminRequest(const Caller& caller, const wire::AdminRequest& request,
                                            const wire::HealthReply& probes) {
   if (request.action() != wire::AdminRequest::LIST) {
     SPANTREE_CHECK(probing_change_count_ > 0, "request_id={} was not admitted", caller.request_id);
     --probing_change_count_;
   }
-  if (!RefreshLeadership()) return context_.RedirectToLeader(caller);
+  if (!RefreshLeadership() || CheckInheritedWrites(request))
+    return context_.RedirectToLeader(caller);
   reconciler_.HandleAdminRequest(caller, request, probes);
 }
 

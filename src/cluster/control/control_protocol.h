@@ -59,6 +59,7 @@ class ControlProtocol {
 
  private:
   void CheckLeadership() const;
+  std::optional<Error> CheckInheritedWrites(const wire::AdminRequest& request) const;
   void TruncateLog();
   void UpdateLeavingNodes();
   void UpdatePutLimit();

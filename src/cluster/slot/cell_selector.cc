@@ -53,8 +53,8 @@ std::vector<NodeId> CellSelector::ListCells() {
   if (first_refusal_time_) {
     const Duration duration = service_.runtime().GetTime() - *first_refusal_time_;
     const size_t timeout_count = duration / service_.timeouts().GetCellRefusalTimeout();
-    count = needs_same_cell_() ? std::min(1 + timeout_count, kMaxListedCellCount)
-                               : kMaxListedCellCount;
+    count =
+        needs_same_cell_() ? std::min(1 + timeout_count, kMaxListedCellCount) : kMaxListedCellCount;
   }
   std::vector<NodeId> cells = service_.ListNearbyForests(SIZE_MAX);
   if (count < kMaxListedCellCount) {

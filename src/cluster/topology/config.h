@@ -13,8 +13,8 @@ struct ClusterOptions {
   SearchMode search_mode = SearchMode::kAutomatic;
   // An epoch takes whole requests until it has this many updates, or more (EpochLimit).
   uint64_t max_epoch_updates = 200'000;
-  // The log admits the updates of this many full epochs, however slow the recent ones were.
-  uint64_t min_backlog_limit_epochs = 5;
+  // The log admits the updates of this many full epochs before it has measured their rate.
+  uint64_t burst_backlog_epochs = 2;
   // A forest replica merges a bulk run into its tree in batches of at least this many puts.
   uint64_t min_bulk_batch_updates = 2'000'000;
   // A bulk run that no write has ended gets its epoch after this long without one.
