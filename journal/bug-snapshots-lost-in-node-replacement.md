@@ -15,6 +15,7 @@ A replica counts as unable to copy after a lack of memory or eight consecutive f
 
 Snapshots of close versions share memory where they were created, but each copy took a full tree's, so a new replica's budget held only a few of them.
 A copy now starts from the previous snapshot, and applies their difference as one epoch, unless that changes over an eighth of the links.
+Of 40 snapshots of a graph with 100,000 sites, on three nodes of 600 MiB, a rolling restart kept 30 with full copies and 40 with differences (one run each). A node's exit took up to 1.6 s.
 
 **Cost.** A move of the forest takes as much longer as the copies do, and at least one poll interval of 1 s if there are snapshots.
 
