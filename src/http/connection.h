@@ -6,6 +6,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <condition_variable>
 #include <mutex>
 
 #include "graph/check.h"
@@ -114,7 +115,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Shared with the thread that runs an AbandonmentCheck.
   struct ReadAheadState {
     std::mutex mutex;  // Held from the read of an alert until the socket shows the close.
-    bool has_pipelined_input = false;
+    std::condition_variable input_read;
+    bool is_buffer_full = false;
   };
 
   // HttpServerOptions::transfer_timeout applies to each part of this size.

@@ -11,10 +11,16 @@ namespace {
 
 constexpr size_t kReadAheadBytes = 4 << 10;
 
-bool IsSocketConnected(int socket_descriptor, bool counts_input_as_close = false) {
-  pollfd descriptor{.fd = socket_descriptor, .events = POLLRDHUP};
-  if (counts_input_as_close) descriptor.events |= POLLIN;
-  return ::poll(&descriptor, 1, 0) <= 0;
+// An AbandonmentCheck blocks the gateway's thread for at most this long.
+constexpr auto kReadAheadTimeout = std::chrono::milliseconds(20);
+
+bool HasSocketEvent(int socket_descriptor, int16_t event) {
+  pollfd descriptor{.fd = socket_descriptor, .events = event};
+  return ::poll(&descriptor, 1, 0) > 0;
+}
+
+bool IsSocketConnected(int socket_descriptor) {
+  return !HasSocketEvent(socket_descriptor, POLLRDHUP);
 }
 
 }  // namespace
@@ -113,7 +119,8 @@ bool Connection::IsPeerConnected() {
     if (byte_count == 0) break;
     read_buffer_.commit(byte_count);
   }
-  read_ahead_->has_pipelined_input = read_buffer_.size() > 0;
+  read_ahead_->is_buffer_full = read_buffer_.size() == read_buffer_.max_size();
+  read_ahead_->input_read.notify_all();
   return IsSocketConnected(stream_.socket().native_handle());
 }
 
@@ -143,9 +150,13 @@ AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
     if (owner.expired()) return true;
     if (!read_ahead) return !IsSocketConnected(socket_descriptor);
     // After a pause, this can run before the connection's thread has decrypted a close_notify.
-    // A client that does not pipeline sends nothing else while it waits.
-    const std::scoped_lock lock(read_ahead->mutex);
-    return !IsSocketConnected(socket_descriptor, !read_ahead->has_pipelined_input);
+    // Input that stays unread counts as one.
+    std::unique_lock lock(read_ahead->mutex);
+    const bool is_input_read = read_ahead->input_read.wait_for(lock, kReadAheadTimeout, [&] {
+      return read_ahead->is_buffer_full || !HasSocketEvent(socket_descriptor, POLLIN) ||
+             !IsSocketConnected(socket_descriptor);
+    });
+    return !is_input_read || !IsSocketConnected(socket_descriptor);
   };
 }
 

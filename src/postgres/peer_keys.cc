@@ -1,6 +1,7 @@
 #include "postgres/peer_keys.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 
 #include "format/fields.h"
@@ -115,7 +116,7 @@ void PeerDatabases::CloseConnections() {
 // cluster is asked again only after a slot has changed.
 void PeerDatabases::DiscoverDatabases() {
   const SqlRows slots = connection_.Execute(R"(
-      SELECT string_agg(concat_ws(' ', slot_name, datoid, active_pid), ' ' ORDER BY slot_name)
+      SELECT string_agg(concat_ws(' ', slot_name, database, datoid, active_pid), ' ' ORDER BY slot_name)
       FROM pg_replication_slots WHERE slot_name ^@ 'spantree_' AND database <> current_database())");
   if (slot_summary_ == slots.GetText(0, 0)) return;
   SqlArray slot_names;
@@ -163,14 +164,18 @@ void PeerDatabases::SearchDatabase(const std::string& name, Database& database,
                                    name));
 }
 
-// libpq reports no SQLSTATE of a refusal. A limit on the connections of the server or the role also
-// refuses a login to the source's own database, which throws, so that no key skips the comparison.
+// A connection limit throws, so that no key skips the comparison. libpq reports no SQLSTATE of a
+// refusal, and its text can be translated. A limit of the server or the role then still shows in a
+// login to the source's own database.
 std::optional<Connection> PeerDatabases::TryLogin(const std::string& name, std::string& refusal) {
   for (int attempt_count = 1;; ++attempt_count) {
     try {
       return connection_.OpenDatabase(name);
     } catch (const LoginError& error) {
       refusal = error.what();
+      if (boost::algorithm::contains(refusal, "too many ") ||
+          boost::algorithm::contains(refusal, "connection slots"))
+        throw;
     }
     if (attempt_count == 2) return std::nullopt;
     connection_.OpenSibling();

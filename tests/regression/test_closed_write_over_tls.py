@@ -141,7 +141,7 @@ def test_abandoned_write_over_tls_is_dropped(
 
 @pytest.mark.parametrize(
     "pipelined_count",
-    [0, pytest.param(1, marks=mark_known_issue("unread input can be a request", is_strict=False))],
+    [0, 1, pytest.param(2000, marks=mark_known_issue("the read buffer is full", is_strict=False))],
 )
 def test_queued_write_is_dropped_after_close_notify_during_a_pause(
     make_cluster, tmp_path, pipelined_count

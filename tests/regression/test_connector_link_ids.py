@@ -243,7 +243,8 @@ def test_connector_continues_without_access_to_another_sources_database(sync, pr
     assert len(sync.export_links()) == 1
 
 
-def test_new_key_waits_for_a_free_connection_to_another_database(sync):
+@pytest.mark.parametrize("limited_object", ["ROLE sync", "DATABASE other"])
+def test_new_key_waits_for_a_free_connection_to_another_database(sync, limited_object):
     sync.execute_sql("CREATE ROLE sync LOGIN REPLICATION")
     for name, database in TWO_DATABASES.items():
         sync.execute_sql(
@@ -255,16 +256,19 @@ def test_new_key_waits_for_a_free_connection_to_another_database(sync):
     for name in ("south", "north"):
         uri = sync.server.get_uri(TWO_DATABASES[name], user="sync")
         start_connector(sync, name, uri).wait_for_log("following")
-    sync.execute_sql("ALTER ROLE sync CONNECTION LIMIT 0")
+    sync.execute_sql(f"ALTER {limited_object} CONNECTION LIMIT 0")
     sync.execute_sql(format_site_insert("north", 1, "north"))
     sync.connectors[-1].wait_for_log("too many connections")
-    sync.execute_sql("ALTER ROLE sync CONNECTION LIMIT -1")
+    sync.execute_sql(f"ALTER {limited_object} CONNECTION LIMIT -1")
     links = wait_for_links(sync, 2)
     assert links["0"]["site_a"] != links["1"]["site_a"]
 
 
 def test_busy_connector_keeps_no_connection_to_another_database(sync):
+    """It also finds the keys of that database under its new name."""
     start_site_sources(sync, TWO_DATABASES)
+    sync.execute_sql(format_site_insert("south", 1000, "south"), "other")
+    wait_for_links(sync, 1)
     sync.connectors.pop().kill()
     sync.execute_sql(
         """CREATE PROCEDURE insert_links() AS $$ BEGIN FOR id IN 1..600 LOOP
@@ -278,6 +282,9 @@ def test_busy_connector_keeps_no_connection_to_another_database(sync):
         version = sync.read_version()
         wait_until(lambda: sync.read_version() > version, "the connector continues")
         sync.execute_sql(format_site_insert("north", 0, "north"))
+    wait_until(lambda: "0" in sync.export_links(), "the colliding key is stored")
+    links = sync.export_links()
+    assert links["0"]["site_a"] != links["1000"]["site_a"]
 
 
 def test_database_of_a_removed_source_can_be_dropped(sync):
