@@ -69,3 +69,8 @@ gained nothing either (233 to 228), and was dropped.
 - The detection takes 2 to 3 s, and took 6 s for a coordinator at the start of one run on the full graph. A slowdown that begins during a run of five minutes therefore still sets its p99.9.
 - The substitute is any replica that is not slow, and may itself take up to twice the median. The list has no speeds by which to choose the fastest.
 - Where one search uses all cores, a substitute turns a threefold search time into a twofold one, and no better.
+
+## The thresholds
+
+A node is slow once, for about a second, a delta has taken 1.5 times as long as on the median node or a slot twice as long, and 1 ms longer, or once its timers are four times as late and 10 ms later.
+For the log leader the limits are lower: 1.5 times for a slot, and three times and 0.5 ms for its timers. A node recovers once it has had less than half of that excess for as long as it was slow, or for 10 s.

@@ -486,14 +486,14 @@ Stricter: `HubZoneLossTest` (380 ms instead of 500), `StarvedNodeTest`, the roll
 ## Review of the changes from 6b1cde3c to release 0.3.0
 
 An independent reviewer (a model), who wrote none of the code or tests, read every change to an existing test, harness and mutation, and the new tests.
-It compiled nothing. No fault test has a new limit or seed.
+It compiled nothing. No fault test has a looser limit or another seed.
 
 ### Weaker
 
 | Change | Verdict |
 |---|---|
 | Four tests of reads without a majority pass `consistency="local"` beside `min_version` | **An incompatibility, by [decision](bug-client-reads-are-local.md).** The old tests asserted the defaults that the clients of 0.2.0 document, which contradicted the README's promise. `test_min_version_alone_gives_no_stale_answer` now also requires the refusal, and the changelog has the step. |
-| `recovery_without_census` names `simulator_test` instead of `--old-disks` | The mutant is unchanged, but no random seed has to catch it any more. |
+| `recovery_without_census`, `history_is_not_stored` and `idle_bulk_run_stays_open` name `simulator_test` instead of random runs | The mutants are unchanged. Scripted tests now catch them, because the random runs had missed them. |
 | The tests of release 0.2.0 are skipped if it is not built | They failed in a shallow clone. A run without that program now passes with less coverage, so check the count of skipped tests. |
 
 ### As strict
@@ -509,6 +509,11 @@ It compiled nothing. No fault test has a new limit or seed.
 | `test_link_keys_of_two_earlier_sources_get_different_ids` waits for the first link before it inserts the second | Two databases that record their keys at the same moment now end a connector. `test_site_key_that_another_database_records_concurrently_is_refused` forces that order. |
 | `test_oversized_python_query_with_names_needs_no_majority` is deleted | It was an expected failure. `test_oversized_python_reads_with_names_need_no_majority` asserts the answers of three kinds of read. |
 | `InitialFloorSelectsLocalReadsByDefault` becomes `ReadsWithAFloorAreLocalOnlyOnRequest` | It asserts both settings. |
+| `EpochFailoverTest` has searches of 200 ms instead of 150, and restarts that load slowly | Stricter, at the same limit of 1 s. |
+| `BacklogLimitTest` is rewritten, and `burst_backlog_*` replaces `min_backlog_limit_*` in five tests and harnesses | The rule changed on purpose, and the new values are exact. The other tests admit the same writes as before. The upper bound moved to the sequencer, where `StalledEpochsRefuseWrites` covers it. |
+| `test_overload.py` and `test_restart_beside_dead_leader.py` are no longer expected failures | Stricter. Both depend on real time, the second with a limit of 2 s. Each passed the reviewer's four runs at a load average of over 100 on 32 cores. |
+| `test_failed_name_lookup_marks_the_export_as_incomplete` refuses the lookups in a proxy, instead of killing two of three nodes | The same assertions, and it now also requires rows before the error. |
+| A simulated node hands over its reads before it exits | As the server does, within the unchanged exit timeouts |
 | Two console tests wait for one more text; helpers are extracted from two memory tests and the test of the clock offset | The same assertions |
 
 ## Review of older changes that had none
@@ -522,7 +527,7 @@ By the same reviewer, from the diffs and today's tests.
 | a3b0b0e4, 9f23a8e4, f77f8e0c, 112d125b: the port to `spantree recover` | That review had only matched these tests by name. They are as strict: all 19 scenarios of `ForcedRecoveryTest` moved, the process tests that asserted a superseded history now assert the links of both generations, and seven marks of expected failures are gone. The new exemptions follow documented behavior, and apply only after a recovery: older sessions may expire, and a slot may have one replica until it has had two. The model of the force flag went with the flag; its successor was not read. |
 | `RandomPartitionTest` ran 11 chosen seeds, while 5209 and 5254 failed | **Restored.** The [system was fixed](bug-failover-takes-two-timeouts.md), the limit is still 450 ms, and both seeds and four more run in CI. The range of 1,000 seeds is `DISABLED_Full`. |
 | `HubZoneLossTest` allowed 500 ms instead of 380 | **Restored** to 380 ms, like `ZoneLossTest`, with the same fix. |
-| `--old-disks` pauses new writes behind a backlog of over 20 epochs | The old step was wrong: it demanded an acknowledgement within one call under any load, and the guarantees let overload delay it. The pause starts only after an unknown outcome behind such a backlog, and the write must still succeed. What the old step had found is real, though: overload causes unknown outcomes. That is a known issue, with `test_overload_causes_no_unknown_outcome`. |
+| `--old-disks` paused new writes behind a backlog of over 20 epochs | **Restored.** The old step had found a real bug: an overload caused unknown outcomes. That [is fixed](bug-overload-times-out-writes.md), and the harness pauses nothing. |
 | Slot queries may get 503 after 1 s in a healthy period | Accepted: that is the documented timeout of the shard nodes. It is no longer limited only by minimum counts, since a run with over 10% exempt reads is inconclusive. Fewer such refusals still pass, and are only counted in the report. |
 | `LostLeaderTest` accepts a refusal within 425 ms of the fault | Accepted, as in its [second review](#second-review-of-the-checkers-own-changes). The first write must now get a definite refusal, which is stricter. |
 | `RoundPacerTest` allows 21 ms instead of 11 | Accepted: that limit is two syncs of 9 ms and three messages. `SteadyWritesWaitAtMostTenMillisecondsOnDefaultDisks` has 10 ms on the former disks. |
