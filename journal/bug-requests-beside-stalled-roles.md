@@ -27,7 +27,7 @@ would have to hear from a replica of every slot, which is an epoch's round of me
 
 **That 504 now tells the outcome.** After two thirds of the timeout, the leader redirects a committed write to itself, with the message that a leader change already used. The gateway then
 knows the versions, and a 504 has `committed_version`. That covers the forest, the slots and any other late epoch, and costs nothing before those 3 s. Status 200 would promise a visibility that does not hold, and
-programs written for 0.2.0 know no other status. Such a write is still not refused, and one that reaches the leader over 1.5 s late, as after an election, still gets a plain 504.
+programs written for 0.2.0 know no other status. Such a write is still not refused, and one that reaches the leader over 1.5 s late, as after an election, still gets a plain 504. So does one whose gateway or leader runs 0.2.0.
 The tests are `OutageRefusalTest.WriteDirectlyAfterTheLoss*` and `test_write_directly_after_the_loss_has_a_known_outcome`.
 
 **Tests.** `OutageRefusalTest`, `SingleNodeOutageTest` and `test_outage_refusals.py`. The remainder is `test_write_directly_after_the_loss_of_the_forest_is_refused`, expected to fail.

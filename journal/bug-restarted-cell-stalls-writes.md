@@ -20,6 +20,9 @@ Comparing boot ids was the first idea. It would have left the same stall beside 
 **Tests.** `EpochFailoverTest.RestartedCellBesideASecondFailure`: without the fix, 75 of its 180 cases stall for 1 s or more, and the longest for 4.5 s.
 `tests/regression/test_restart_beside_dead_leader.py` showed the stall in 11 of 20 runs. `bench/time_failover.py --faults restart` times it.
 
+**Result.** At a load average of about 80, the longest stall of 15 such trials fell from 1,868 to 991 ms. In 30 more, which all included the leader, it was 851 ms with a restart and 555 without.
+The Python test, whose limit is 2 s, passed 75 of 76 runs at load averages of 55 to 100. The other run measured 2.09 s and kept no logs, so its cause is unknown.
+
 ## A search was repeated after its cell had died
 
 With searches of 200 ms, two deaths stalled a write for up to 1,094 ms in the simulator, and `EpochFailoverTest` had been set to 150 ms.

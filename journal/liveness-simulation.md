@@ -20,6 +20,6 @@ One early failure was the harness's: a write in progress completed after its dis
 **Repairs.** With `--repairs`, clusters of 5 to 12 nodes lose one or two nodes for good, twice. A node dies, gets SIGTERM, stays paused, hangs or fills its disk, or
 is cut off in one or both directions. That overlaps epochs of hundreds of milliseconds, a slot split, the rise of the protocol version, a slow node, a disconnected pair of nodes
 and a restart. Every working node must accept a write and answer a read, the replicas and log members must be replaced, and the log must be truncated. An operator then
-removes the nodes and adds others, and the cluster must settle. One of 10,000 fresh seeds [fails](bug-open-seeds.md#two-failures-in-80000-seeds). The mutation `stalled_replica_is_never_replaced` shows that it can fail.
+removes the nodes and adds others, and the cluster must settle. One of 10,000 fresh seeds [failed](bug-open-seeds.md#two-failures-in-80000-seeds). The mutation `stalled_replica_is_never_replaced` shows that it can fail.
 
 **Not covered.** Memory limits, since the simulator does not measure memory. Progress has a timeout of 30 s, so other tests check the time of a failover.
