@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
+#include <thread>
 
 #include "format/fields.h"
 #include "postgres/service_client.h"
@@ -13,6 +14,24 @@ namespace {
 
 // The server logs each refused login.
 constexpr auto kLoginRetryInterval = std::chrono::minutes(1);
+// DROP DATABASE and RENAME wait 5 s for other sessions, and block new ones meanwhile.
+constexpr auto kMaxSessionAge = std::chrono::seconds(1);
+// The connector then closes all its connections, for which another one may be waiting.
+constexpr auto kConnectionLimitTimeout = std::chrono::minutes(1);
+
+// libpq reports no SQLSTATE of a refusal, and its text can be translated. A limit of the server or
+// the role then still shows in a login to the database of `connection`.
+bool IsConnectionLimit(const LoginError& error, const Connection& connection) {
+  if (boost::algorithm::contains(error.what(), "too many ") ||
+      boost::algorithm::contains(error.what(), "connection slots"))
+    return true;
+  try {
+    connection.OpenSibling();
+    return false;
+  } catch (const LoginError&) {
+    return true;
+  }
+}
 
 // No key is sent, since the other database's encoding may lack its characters.
 void FindConflictsInTable(Connection& connection, const KeyLookup& lookup, const std::string& table,
@@ -110,6 +129,7 @@ void PeerDatabases::FindConflicts(const KeyLookup& lookup, KeyConflicts& conflic
 
 void PeerDatabases::CloseConnections() {
   for (auto& connection : std::views::values(configured_databases_)) connection.reset();
+  session_.reset();
 }
 
 // A source has a slot before it stores its first link, and its offset outlasts a lost slot. So the
@@ -137,6 +157,7 @@ void PeerDatabases::DiscoverDatabases() {
     const std::string name(names.GetText(row, 0));
     discovered_databases_[name].refusal_time = previous_databases[name].refusal_time;
   }
+  session_.reset();
   slot_summary_ = slots.GetText(0, 0);
 }
 
@@ -148,8 +169,9 @@ void PeerDatabases::SearchDatabase(const std::string& name, Database& database,
   if (database.refusal_time && now < *database.refusal_time + kLoginRetryInterval) return;
   std::string refusal;
   try {
-    if (std::optional<Connection> connection = TryLogin(name, refusal)) {
-      database = {.can_conflict = FindKeyConflicts(*connection, lookup, "", conflicts)};
+    if (TryLogin(name, refusal)) {
+      database = {.can_conflict = FindKeyConflicts(session_->connection, lookup, "", conflicts)};
+      if (!database.can_conflict) session_.reset();
       return;
     }
   } catch (const TransientError& error) {
@@ -157,6 +179,7 @@ void PeerDatabases::SearchDatabase(const std::string& name, Database& database,
                                      name, error.what()));
   } catch (const std::runtime_error& error) {
     refusal = error.what();
+    session_.reset();
   }
   if (std::exchange(database.refusal_time, now)) return;
   LogRecovery(refusal, fmt::format("keys are compared with those of the database {} only if "
@@ -164,21 +187,29 @@ void PeerDatabases::SearchDatabase(const std::string& name, Database& database,
                                    name));
 }
 
-// A connection limit throws, so that no key skips the comparison. libpq reports no SQLSTATE of a
-// refusal, and its text can be translated. A limit of the server or the role then still shows in a
-// login to the source's own database.
-std::optional<Connection> PeerDatabases::TryLogin(const std::string& name, std::string& refusal) {
-  for (int attempt_count = 1;; ++attempt_count) {
+// An exception would restart a copy from its first row.
+bool PeerDatabases::TryLogin(const std::string& name, std::string& refusal) {
+  const auto get_time = std::chrono::steady_clock::now;
+  const auto start_time = get_time();
+  if (session_ && session_->database_name == name &&
+      start_time < session_->login_time + kMaxSessionAge)
+    return true;
+  session_.reset();
+  for (bool has_waited = false;;) {
     try {
-      return connection_.OpenDatabase(name);
+      session_.emplace(name, connection_.OpenDatabase(name), get_time());
+      return true;
     } catch (const LoginError& error) {
-      refusal = error.what();
-      if (boost::algorithm::contains(refusal, "too many ") ||
-          boost::algorithm::contains(refusal, "connection slots"))
-        throw;
+      if (!IsConnectionLimit(error, connection_)) {
+        // A second refusal excludes a limit that has ended before the check.
+        if (!std::exchange(refusal, error.what()).empty()) return false;
+        continue;
+      }
+      if (get_time() > start_time + kConnectionLimitTimeout) throw;
+      if (!std::exchange(has_waited, true))
+        LogRecovery(error.what(), fmt::format("new keys wait for the database {}", name));
     }
-    if (attempt_count == 2) return std::nullopt;
-    connection_.OpenSibling();
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
 }
 

@@ -43,8 +43,7 @@ class PeerDatabases {
 
   // As FindKeyConflicts in each database.
   void FindConflicts(const KeyLookup& lookup, KeyConflicts& conflicts);
-  // Those to --peer-database. A discovered database is connected only during a lookup, since every
-  // pair of sources would otherwise use connections of the server, and block DROP DATABASE.
+  // An open connection would block DROP DATABASE after that database's connector is removed.
   void CloseConnections();
 
  private:
@@ -53,17 +52,26 @@ class PeerDatabases {
     std::optional<std::chrono::steady_clock::time_point> refusal_time;
   };
 
+  struct Session {
+    std::string database_name;
+    Connection connection;
+    std::chrono::steady_clock::time_point login_time;
+  };
+
   void DiscoverDatabases();
   void SearchDatabase(const std::string& name, Database& database, const KeyLookup& lookup,
                       KeyConflicts& conflicts);
-  // Returns nullopt, and sets `refusal`, if the role may not log in to that database.
-  std::optional<Connection> TryLogin(const std::string& name, std::string& refusal);
+  // Sets session_ to a connection to that database. Returns false, and sets `refusal`, if the role
+  // may not log in there. Waits while a connection limit is reached.
+  bool TryLogin(const std::string& name, std::string& refusal);
 
   Connection& connection_;
   const SyncOptions& options_;
   std::map<std::string, std::optional<Connection>> configured_databases_;  // By connection string.
   std::map<std::string, Database> discovered_databases_;                   // By name.
-  std::optional<std::string> slot_summary_;                                // At the last discovery.
+  // Only one discovered database at a time, or each pair of sources would use a connection.
+  std::optional<Session> session_;
+  std::optional<std::string> slot_summary_;  // At the last discovery.
 };
 
 }  // namespace spantree::postgres

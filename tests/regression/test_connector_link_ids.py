@@ -262,6 +262,7 @@ def test_new_key_waits_for_a_free_connection_to_another_database(sync, limited_o
     sync.execute_sql(f"ALTER {limited_object} CONNECTION LIMIT -1")
     links = wait_for_links(sync, 2)
     assert links["0"]["site_a"] != links["1"]["site_a"]
+    assert sync.connectors[-1].read_log().count("following") == 1, "a copy would have restarted"
 
 
 def test_busy_connector_keeps_no_connection_to_another_database(sync):
