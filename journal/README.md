@@ -258,6 +258,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-delayed-message-counts-as-restart](bug-delayed-message-counts-as-restart.md): Each delayed message of a former process counted as two restarts
 - [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
 - [bug-deposed-leader-delta](bug-deposed-leader-delta.md): A deposed leader stored the delta of its successor's updates
+- [bug-descriptor-table-growth](bug-descriptor-table-growth.md): New connections stalled a node for tens of milliseconds
 - [bug-directory-sync-failures-ignored](bug-directory-sync-failures-ignored.md): Replicas moved back to a node whose directory syncs failed
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing

@@ -1,6 +1,8 @@
 #include "cli/node_process.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "graph/malloc_arenas.h"
 #include "io/logging.h"
@@ -15,6 +17,8 @@ constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kStopHandOverTimeout = std::chrono::seconds(15);
 constexpr Duration kRemovalHandOverTimeout = std::chrono::minutes(10);
 constexpr Duration kHandOverPollInterval = std::chrono::milliseconds(10);
+// The kernel's table takes 8 bytes per descriptor.
+constexpr rlim_t kMaxPreallocatedDescriptorCount = 65'536;
 
 [[noreturn]] void ExitWithMessage(int exit_status, std::string_view label, std::string_view text) {
   ScheduleExit(exit_status);
@@ -33,6 +37,15 @@ constexpr Duration kHandOverPollInterval = std::chrono::milliseconds(10);
   std::abort();
 }
 
+// Linux doubles the descriptor table on demand. In a process with several threads it then waits for
+// an RCU grace period, and every thread that opens a file or socket blocks for tens of
+// milliseconds. The table never shrinks. If this fails, it still grows on demand.
+void PreallocateDescriptorTable(rlim_t descriptor_count) {
+  const int descriptor =
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count - 1));
+  if (descriptor != -1) close(descriptor);
+}
+
 void ConfigureProcess() {
   std::set_terminate(ExitAfterUncaughtException);
   LogFatalSignals();
@@ -44,6 +57,7 @@ void ConfigureProcess() {
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  PreallocateDescriptorTable(std::min(descriptor_limit.rlim_cur, kMaxPreallocatedDescriptorCount));
   ConfigureMalloc();
 }
 

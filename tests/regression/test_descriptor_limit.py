@@ -1,7 +1,9 @@
-"""Idle connections at a node with few file descriptors."""
+"""A node's file descriptors under many connections."""
 
 import contextlib
+import re
 import socket
+from pathlib import Path
 
 from fault_cluster import wait_for_result
 
@@ -37,3 +39,25 @@ def test_idle_connections_leave_descriptors_for_files(make_cluster):
             assert not cluster.list_exited_nodes()
     assert cluster.fetch_json(0)["version"] >= 24 * ROWS_PER_WRITE
     assert "Too many open files" not in cluster.read_log(0)
+
+
+def test_connections_do_not_grow_the_descriptor_table(make_cluster):
+    """The kernel blocks every thread that opens a descriptor while the table grows."""
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    process_directory = Path(f"/proc/{cluster.processes[0].pid}")
+
+    def read_table_size():
+        return int(re.search(r"FDSize:\s+(\d+)", (process_directory / "status").read_text())[1])
+
+    initial_table_size = read_table_size()
+    connection_count = 600
+    with contextlib.ExitStack() as stack:
+        for _ in range(connection_count):
+            address = ("127.0.0.1", cluster.get_http_port(0))
+            stack.enter_context(socket.create_connection(address, 30))
+        wait_for_result(
+            lambda: len(list((process_directory / "fd").iterdir())) > connection_count,
+            "the node has accepted the connections",
+        )
+        assert read_table_size() == initial_table_size
