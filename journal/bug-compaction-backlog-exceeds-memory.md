@@ -59,4 +59,16 @@ instead of 520,000, and 79,000 instead of 440,000 with a disk of 1 MB/s. These a
 | Lag p99.9, ms | 94; 107; 118 | **375**; 144; 93 |
 | CPU seconds, with the import and the verification | 836; 740; 726 | 713; 734; 747 |
 
-The run with 375 was not traced, and its host withheld little. A regression of the tail is not excluded.
+The run with 375 was not traced, and its host withheld little. So 43b8da6b alternated with later commits 14 more times, on two other machines.
+Both runs of a pair had one seed, and every run was verified.
+
+| | 43b8da6b | 0e907bf4 (20 s), 7a3f24a0 (10 s) |
+|---|---|---|
+| Runs of 20 s: lag p50, ms | 14.8; 16.1; 14.4; 15.2; 15.6; 16.8 | 15.2; 16.4; 15.1; 14.8; 16.3; 15.3 |
+| Lag p99.9, ms | 58; 38; 36; 36; 37; 38 | 37; 107; 38; 38; 61; 36 |
+| Runs of 10 s: lag p99.9, ms | 27; 64; 52; 81; 59; 36; 30; 51 | 34; 40; 78; 54; 55; 41; 71; 60 |
+| CPU seconds that the host withheld in those | 0; 21; 3; 177; 171; 51; 6; 23 | 2; 6; 257; 174; 174; 38; 111; 83 |
+
+**They show no regression.** The medians of the p99.9 are 37.5 against 38 ms, and 51 against 54. The 375 did not recur, and stays unexplained.
+In the runs with 107 and 61, the load generator itself was late by 54 and 42 ms. The runs of 10 s also sampled the blocked threads.
+Their slowest epochs coincided with time that the host withheld, or with [the growth of a descriptor table](bug-descriptor-table-growth.md), in both commits.

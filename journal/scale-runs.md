@@ -283,3 +283,8 @@ had briefly lost their direct connection. That run also missed the coordinator, 
 
 **A death during a split.** The node died 51 s into the split, which continued under a new leader without a cancellation. No slot was assembled for about 80 s, until the
 replacement timeout had passed and substitutes had loaded the dead node's slots. The shard nodes peaked at 18.3 GiB. This cluster cost 48 core-hours.
+
+## Release 0.3.0 on 12 nodes
+
+**The question.** On the release's commit, what are the full graph's lag for the planner's load (`central-cuts`, `tree-hits`), its burst (`tree-burst`), and the highest rate that it sustains for 5 minutes?
+Three replicas of 408M links do not fit on one machine, and 12 nodes of 8 cores are the smallest cluster that holds them.
