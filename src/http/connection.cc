@@ -143,6 +143,11 @@ std::optional<Error> Connection::ReserveStream() {
   return DescribeLimit(context_.options.max_streams, "watches and exports");
 }
 
+std::optional<Error> Connection::ReserveExport() {
+  active_export_.emplace(context_.counters.active_export_count);
+  return ReserveStream();
+}
+
 void Connection::StartReservations(RequestClass request_class) {
   request_class_ = request_class;
   const auto index = static_cast<size_t>(request_class);
@@ -253,6 +258,7 @@ Awaitable<> Connection::ServeRequests() {
     memory_reservation_.reset();
     stream_reservation_.TryResize(0);
     active_request_.reset();
+    active_export_.reset();
     first_call_time_.reset();
     call_allowance_ = {};
     reads_at_version_floor_ = false;

@@ -48,6 +48,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void ExtendCallTimeout(Duration allowance) { call_allowance_ = allowance; }
   // A handler calls this before the work for a streamed response.
   std::optional<Error> ReserveStream();
+  // The same for an export or a diff. Unlike a watch, it cannot resume, so a planned exit waits.
+  std::optional<Error> ReserveExport();
   // Returns UNAVAILABLE once the node is shutting down.
   std::optional<Error> CheckRunning() const;
   // Returns an error once a reload has removed the token of the current request.
@@ -197,6 +199,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
+  std::optional<ScopedCount> active_export_;
   std::optional<Clock::time_point> first_call_time_;
   Duration call_allowance_{};
   std::string authorization_;

@@ -48,7 +48,7 @@ Awaitable<Result<bool>> SendPages(Connection& connection, ExportPage& page, bool
 HandlerResult HandleDiff(Connection& connection, Request& request) {
   const Version from_version(request.target.GetUnsigned("from_version"));
   const bool has_names = request.target.GetFlag("names");
-  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
+  if (const auto error = connection.ReserveExport()) co_return MakeErrorResponse(*error);
   const auto point = co_await ResolveLocalVersion(connection, ParseReadOptions(request.target));
   if (!point) co_return MakeErrorResponse(point.error());
   auto page = co_await connection.CallApi<ExportPage>(&Api::StartDiff, from_version, *point);

@@ -155,7 +155,7 @@ Awaitable<Result<ExportPage>> ReadHeaviestLinks(Connection& connection, ReadOpti
 
 HandlerResult ExportRows(Connection& connection, const Request& request, RowFormat format,
                          Awaitable<Result<ExportPage>> read_first_page) {
-  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
+  if (const auto error = connection.ReserveExport()) co_return MakeErrorResponse(*error);
   const bool has_names = request.target.GetFlag("names");
   Result<ExportPage> page = co_await std::move(read_first_page);
   if (!page) co_return MakeErrorResponse(page.error());

@@ -23,6 +23,7 @@ struct HttpCounters : ResourceGauges {
   using Histograms = std::vector<LatencyHistogram<std::atomic<uint64_t>>>;
 
   std::atomic<uint64_t> active_request_count = 0;
+  std::atomic<uint64_t> active_export_count = 0;      // Includes diffs.
   std::atomic<uint64_t> excess_connection_count = 0;  // Open only to be told of the limit.
   std::atomic<uint64_t> acknowledged_update_count = 0;
   std::atomic<uint64_t> local_query_count = 0;

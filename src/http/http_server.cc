@@ -67,7 +67,7 @@ class HttpServer::Listener {
     return active_count;
   }
 
-  size_t CountStreams() const { return context_.counters.stream_count; }
+  size_t CountExports() const { return context_.counters.active_export_count; }
 
  private:
   std::shared_ptr<ResourceGauges> GetClientGauges(const boost::asio::ip::address& address) {
@@ -166,6 +166,6 @@ uint16_t HttpServer::GetPort() const { return listener_->port(); }
 
 size_t HttpServer::Drain(Duration timeout) { return listener_->Drain(timeout); }
 
-size_t HttpServer::CountStreams() const { return listener_->CountStreams(); }
+size_t HttpServer::CountExports() const { return listener_->CountExports(); }
 
 }  // namespace spantree

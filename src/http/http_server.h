@@ -22,8 +22,8 @@ class HttpServer {
   // Stops accepting connections, refuses further requests with status 503 and ends the watches.
   // Waits up to `timeout` for the requests in progress, and returns the number that remain.
   size_t Drain(Duration timeout);
-  // The exports and watches in progress.
-  size_t CountStreams() const;
+  // The exports and diffs in progress.
+  size_t CountExports() const;
 
  private:
   class Listener;

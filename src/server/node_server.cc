@@ -246,7 +246,7 @@ bool NodeServer::HandOverReads() {
   std::future<bool> is_pending =
       CallOnServiceThread(runtime_, ServiceKind::kQuery, [this] { return node_.HandOverReads(); });
   return (is_pending.wait_for(kExitStepTimeout) == std::future_status::ready && is_pending.get()) ||
-         http_server_.CountStreams() > 0;
+         http_server_.CountExports() > 0;
 }
 
 bool NodeServer::HandOverLog() {

@@ -94,3 +94,14 @@ def test_removed_node_exits_after_the_exports_of_its_own_clients(make_cluster):
         assert_complete_csv(tree.read())
         assert_complete_csv(graph.read())
     assert cluster.processes[1].wait(TIMEOUT_S) == 3
+
+
+def test_stalled_watch_does_not_count_as_an_export_at_an_exit(make_cluster):
+    cluster = start_cluster_with_path(make_cluster, ["log+forest+shard", "gateway"])
+    with open_export(cluster, 1, f"/v1/watch?from_version={LINK_COUNT}"):
+        rows = "".join(f"{FIRST_ID + index},delete\n" for index in range(LINK_COUNT))
+        (cluster.directory / "deletes.csv").write_text("link_id,op\n" + rows)
+        result = cluster.run_command("apply", cluster.directory / "deletes.csv", nodes=[0])
+        assert result.returncode == 0, result.stderr
+        cluster.kill_processes([1], signal.SIGTERM)
+    assert "for exports" not in cluster.read_log(1)

@@ -116,7 +116,9 @@ async function refreshChangeRate() {
   const swapRate = measureSwapRate(entered + left);
   const repriceRate = formatDecimal(measureRepriceRate(repriced));
   if (hasSkipped) changeChart.markStale();
-  else if (swapRate >= 0) changeChart.addSample(swapRate, `entered or left; ${repriceRate} repriced`);
+  else if (swapRate >= 0) {
+    changeChart.addSample(swapRate, `entered or left; ${repriceRate} repriced`);
+  }
 }
 
 async function pollForever(refresh, bannerId, subject, markStale) {
