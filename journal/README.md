@@ -154,6 +154,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [simulator](simulator.md): The whole-cluster simulator and the bugs that it found
 - [old-disk-simulation](old-disk-simulation.md): Why the simulator missed the second history
 - [history-checker](history-checker.md): Checking real processes against the promises
+- [mutation-run](mutation-run.md): Which planted bugs the tests catch
 - [fault-runs](fault-runs.md): Faults on separate machines
 - [resize-faults](resize-faults.md): Faults during resizing
 - [scale-runs](scale-runs.md): The full-size, 8 to 64 node, resize and 1,000-node runs
@@ -440,6 +441,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-read-token-stops-connector](bug-read-token-stops-connector.md): A connector with the read token stopped the running one
 - [bug-readers-with-own-rules](bug-readers-with-own-rules.md): `diff` and Python misread input that `import` reads or refuses
 - [bug-reads-exceed-memory-of-full-node](bug-reads-exceed-memory-of-full-node.md): Reads beside an overload took a nearly full node beyond its memory
+- [bug-reads-wait-before-finalization](bug-reads-wait-before-finalization.md): Before the finalization, a leader change makes reads wait for the backlog (open)
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
 - [bug-recomputed-forest-holds-log](bug-recomputed-forest-holds-log.md): The log was never truncated after the forest was recomputed in an idle cluster
@@ -563,6 +565,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stalled-replica-not-replaced](bug-stalled-replica-not-replaced.md): A replica that answered but made no progress held the log for good
 - [bug-stalled-small-node-blocks-puts](bug-stalled-small-node-blocks-puts.md): A small forest node that reported without progress blocked the puts
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
+- [bug-stalled-watch-delays-exit](bug-stalled-watch-delays-exit.md): A watch whose client did not read delayed a planned exit
 - [bug-standby-ends-connector](bug-standby-ends-connector.md): A switchover ended a connector with a tree table
 - [bug-starved-node-keeps-jobs-until-finalization](bug-starved-node-keeps-jobs-until-finalization.md): A starved node kept its jobs until the upgrade was finalized
 - [bug-status-omits-refusals](bug-status-omits-refusals.md): The status was healthy and listed no problem while requests were refused
