@@ -528,7 +528,7 @@ By the same reviewer, from the diffs and today's tests.
 | a3b0b0e4, 9f23a8e4, f77f8e0c, 112d125b: the port to `spantree recover` | That review had only matched these tests by name. They are as strict: all 19 scenarios of `ForcedRecoveryTest` moved, the process tests that asserted a superseded history now assert the links of both generations, and seven marks of expected failures are gone. The new exemptions follow documented behavior, and apply only after a recovery: older sessions may expire, and a slot may have one replica until it has had two. The model of the force flag went with the flag; its successor was not read. |
 | `RandomPartitionTest` ran 11 chosen seeds, while 5209 and 5254 failed | **Restored.** The [system was fixed](bug-failover-takes-two-timeouts.md), the limit is still 450 ms, and both seeds and four more run in CI. The range of 1,000 seeds is `DISABLED_Full`. |
 | `HubZoneLossTest` allowed 500 ms instead of 380 | **Restored** to 380 ms, like `ZoneLossTest`, with the same fix. |
-| `--old-disks` paused new writes behind a backlog of over 20 epochs | **Restored.** The old step had found a real bug: an overload caused unknown outcomes. That [is fixed](bug-overload-times-out-writes.md), and the harness pauses nothing. |
+| `--old-disks` paused new writes behind a backlog of over 20 epochs | **Restored.** The old step had found a real bug: an overload caused unknown outcomes. That [is fixed](bug-overload-times-out-writes.md), and the harness pauses nothing. It has since found an [open bug](bug-reads-wait-before-finalization.md), for which no check was relaxed. |
 | Slot queries may get 503 after 1 s in a healthy period | Accepted: that is the documented timeout of the shard nodes. It is no longer limited only by minimum counts, since a run with over 10% exempt reads is inconclusive. Fewer such refusals still pass, and are only counted in the report. |
 | `LostLeaderTest` accepts a refusal within 425 ms of the fault | Accepted, as in its [second review](#second-review-of-the-checkers-own-changes). The first write must now get a definite refusal, which is stricter. |
 | `RoundPacerTest` allows 21 ms instead of 11 | Accepted: that limit is two syncs of 9 ms and three messages. `SteadyWritesWaitAtMostTenMillisecondsOnDefaultDisks` has 10 ms on the former disks. |
