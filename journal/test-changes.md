@@ -534,3 +534,8 @@ By the same reviewer, from the diffs and today's tests.
 | `RoundPacerTest` allows 21 ms instead of 11 | Accepted: that limit is two syncs of 9 ms and three messages. `SteadyWritesWaitAtMostTenMillisecondsOnDefaultDisks` has 10 ms on the former disks. |
 | The test of shared labels waits 1 s | Accepted: sharing is an optimization, and the test still compares all links with and without it. |
 | Three clusters violated `fresh` at a load average of 148 | No test changed for this. That starvation caused it remains an inference. |
+
+### A test that depended on its order
+
+`test_delete_and_reprice_may_repeat_the_whole_link` failed in one full run. Its file shares a cluster, and the fixture deleted only the links 0 to 9, so the links of an earlier test
+were in its total. It failed in every sequential run of the file. The fixture now deletes all links, and no assertion has changed. This change had no independent review.

@@ -31,7 +31,9 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def client(cluster):
     with spantree.Client(cluster.endpoints) as client:
-        client.apply_updates(map(Delete, range(10)))
+        # Link 0 is always deleted, so that the client's version floor is the current version.
+        link_ids = {0, *(link.link_id for link in client.export_graph())}
+        client.apply_updates(map(Delete, link_ids))
         yield client
 
 
