@@ -288,3 +288,22 @@ replacement timeout had passed and substitutes had loaded the dead node's slots.
 
 **The question.** On the release's commit, what are the full graph's lag for the planner's load (`central-cuts`, `tree-hits`), its burst (`tree-burst`), and the highest rate that it sustains for 5 minutes?
 Three replicas of 408M links do not fit on one machine, and 12 nodes of 8 cores are the smallest cluster that holds them.
+
+Commit ad6e1822 ran once, with seed 7 and a thirteenth machine for the load. [The manual](../docs/performance.md) has all five runs. They were verified together: the final tree after 211M updates,
+and 7,737 sampled answers at 8 versions. Every query was answered. The cluster cost 43 core-hours. The importing machine also computed the initial tree, at the lowest priority,
+and the first load began 21 s after the cluster was healthy.
+
+| Run | Cores that the hosts withheld: nodes 0 to 11, and the load generator |
+|---|---|
+| `central-cuts` | 0.1 0.1 0.0 1.3 0.1 0.3 2.6 0.2 0.0 0.1 0.1 1.1 0.3 |
+| `tree-burst` | 0.0 0.0 0.0 0.6 0.0 0.2 2.0 0.0 0.1 0.1 0.0 0.4 0.3 |
+| `tree-hits` | 0.1 0.2 0.1 1.5 0.1 0.7 2.6 0.0 2.3 0.1 0.2 0.2 0.4 |
+| 275,000 updates/s | 0.0 0.3 0.0 0.5 0.0 0.2 0.7 0.0 1.1 0.1 0.2 0.4 0.0 |
+| 350,000 updates/s | 0.2 0.3 0.3 0.3 0.9 0.4 0.0 0.0 0.1 0.2 0.8 1.6 0.3 |
+
+- The three bursts took 928, 557 and 1,267 ms.
+- **275,000 updates/s were sustained.** The mean lag was 446 ms in the first minute and 393 in the last.
+- **350,000 were not.** The maximum was 1,626 ms in the first 200 s, and 11,789 in the next 20. The lag was below 2 s again from second 260. The forest node 11 lost 1.2 to 2.2 cores throughout,
+  and node 10 about 2 from second 180. The run was not traced, so that is a coincidence in time and no proven cause. Writes got `overloaded` 1,816 times, timed out 110 times, and got `unavailable` 9 times.
+- A forest node's peak after `central-cuts` was 157 bytes per site. 4cb04d58 had 142 in [its run of 5 minutes](where-the-time-goes.md#the-runs), on other machines. The difference was not examined.
+- The earlier figures of the manual, those of 4cb04d58 and 0.2.0, are in [where-the-time-goes](where-the-time-goes.md). The machines differ, so the lower lags do not compare the code.
