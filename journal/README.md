@@ -155,6 +155,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [old-disk-simulation](old-disk-simulation.md): Why the simulator missed the second history
 - [history-checker](history-checker.md): Checking real processes against the promises
 - [mutation-run](mutation-run.md): Which planted bugs the tests catch
+- [final-check-0.3.0](final-check-0.3.0.md): The independent check of that release
 - [fault-runs](fault-runs.md): Faults on separate machines
 - [resize-faults](resize-faults.md): Faults during resizing
 - [scale-runs](scale-runs.md): The full-size, 8 to 64 node, resize and 1,000-node runs

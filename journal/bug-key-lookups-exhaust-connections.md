@@ -10,7 +10,7 @@
 | A permission error in another role's database ended the connector. | Only refused logins were tolerated. | It counts as a refusal, with the same warning. |
 
 **Cost.** Beside two or more other databases, a batch with new site keys logs in twice to each. With seven databases that each got 90 new sites a second, on four loaded cores,
-the logins took 2.5 to 2.7 cores of the server. The median lag was 655 to 780 ms, against 60 with 0.2.0. New keys wait while the server has no free connection,
+the logins took 2.8 cores of the server. The median lag was 516 ms, against 60 with 0.2.0. Two databases cause 2 logins a second. New keys wait while the server has no free connection,
 or while the other database or its key table is locked. A transient error now names that database.
 
 **What failed.** The first version used only the second login. Another independent tester (a model) defeated it within 26 s on a server that hovered at its limit,
