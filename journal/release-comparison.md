@@ -356,3 +356,21 @@ With `--sites 10000 --rows 100`, every call took at most 0.02 s.
 | Command | 0.48 (0.01) | 0.46 (0.22) | 1.00 (0.01) | 0.97 (0.54) |
 | Python, objects | 1.49 (0.07) | 1.38 (0.20) | 4.07 (0.20) | 3.31 (0.48) |
 | Python, DataFrame | 1.53 (0.10) | 1.24 (0.23) | 3.34 (0.14) | 3.00 (0.48) |
+
+## Release 0.3.0
+
+0.2.0 (cf42f540) and ad6e1822 alternated on two 32-core AMD EPYC virtual machines, with `bench/run.sh WORKLOAD --sites N --duration S --seed ROUND`. `metro` ran for 10 s and the others
+for 15 s. The first machine's host was busy, so the two larger workloads had three more rounds on a second one. Every run was verified, and [the manual](../docs/performance.md) has the lags of all.
+Its earlier table is in [bounded-search](bounded-search.md#three-nodes-on-one-idle-machine).
+
+| Rounds 1 to 6 | 0.2.0 | ad6e1822 |
+|---|---|---|
+| CPU seconds that the host withheld in the whole round | 600; 67; 2; 2; 32; 27 | 502; 6; 478; 75; 7; 64 |
+| `tree-hits`: maximum lag, ms | 161; 67; 54; 90; 93; 210 | 41; 151; 91; 101; 44; 53 |
+| The load generator's longest own delay, ms | 76; 5; 5; 6; 48; 6 | 7; 57; 39; 39; 7; 41 |
+| `price-regions`: read p99, ms | 77; 21; 5.7; 95; 33; 8.1 | 1,065; 7.6; 93; 19; 11; 36 |
+| The load generator's median own delay, ms | 0.06; 0.06; 0.06; 0.05; 0.07; 0.07 | 5.25; 0.06; 0.11; 0.06; 0.07; 0.08 |
+
+The medians of the p99.9 are 79 against 66 ms for `tree-hits`, and 196 against 133 for `price-regions`. The ranges overlap, so these runs show no gain.
+The 136 ms of `tree-hits` in round 2 came on a quiet host, and was not traced. In round 1, ad6e1822 left 33,574 of the queries of `price-regions` unanswered.
+It needs 6 cores per node there, against 3.5, so it may suffer more from a busy host. That was not isolated.
