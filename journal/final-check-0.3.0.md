@@ -14,6 +14,9 @@ They found no lost write, duplicate or wrong answer.
 
 The records covered the promises about writes, reads, snapshots, exports, watches and most faults. Those about input files, the connector, security and most limits were checked only by the reproductions and the project's tests.
 
+The developers also ran the seeds 97000000 to 97009999 in each of the simulator's eight modes. [One of the 80,000 fails](bug-reads-wait-before-finalization.md).
+The connector's 17 reproductions pass on PostgreSQL 15 and 18.
+
 ## Unexplained
 
 - One refusal without a majority took 1.32 s. In 50 repetitions the longest took 0.61 s, as with 0.2.0.
