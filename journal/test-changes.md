@@ -539,3 +539,8 @@ By the same reviewer, from the diffs and today's tests.
 
 `test_delete_and_reprice_may_repeat_the_whole_link` failed in one full run. Its file shares a cluster, and the fixture deleted only the links 0 to 9, so the links of an earlier test
 were in its total. It failed in every sequential run of the file. The fixture now deletes all links, and no assertion has changed. This change had no independent review.
+
+### A poll that failed on another refusal
+
+`test_large_writes_leave_the_memory_for_the_next_one` failed in one of four full runs, with a `TypeError` in its first polls after the large writes. A size refusal did not name the log's limit.
+Its text was not kept; by reading, it was the receiving node's, which still held the last epoch's memory. The poll now continues after that refusal, and must reach the same 93%. This change had no independent review.

@@ -20,10 +20,13 @@ def test_large_writes_leave_the_memory_for_the_next_one(make_cluster):
         return workload.send_request("/v1/updates", body)
 
     def read_max_count():
+        """Returns 0 while the node lacks the memory even to receive the request."""
         message = send_reprices(len(link_ids), 1)["error"]["message"]
-        return int(re.search(r"memory for (\d+) at once", message)[1])
+        match = re.search(r"memory for (\d+) at once", message)
+        assert match or "the request needs" in message, message
+        return int(match[1]) if match else 0
 
-    first_count = read_max_count()
+    first_count = wait_for_result(read_max_count, "the log names its limit")
     update_count = first_count * 90 // 100
     for rank in (3, 1, 3):
         wait_for_result(lambda: "error" not in send_reprices(update_count, rank), "it is accepted")
