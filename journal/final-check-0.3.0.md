@@ -1,6 +1,6 @@
 # The final check of release 0.3.0
 
-Two independent testers (models), who wrote none of the code, checked ad6e1822 on a loaded 32-core machine. Later commits change only one test's fixture and text.
+Two independent testers (models), who wrote none of the code, checked ad6e1822 on a loaded 32-core machine. Later commits change only two tests and text.
 They found no lost write, duplicate or wrong answer.
 
 | Check | Result |
